@@ -1,20 +1,51 @@
-"""With a gradient delay, slow links are never idle. The times are simulated."""
+"""With a gradient delay, the links or the pools are never idle. The times are simulated."""
 
-from msgspec.structs import replace
+from collections import Counter
+from statistics import mean
 
-from tests.support import lab_model
+import pytest
+
+from burstmesh.mesh.messages import FetchReply, FinishedChunk, PoolSum
+from burstmesh.mesh.node import MeshNode
 from tests.support.lab_model import GRADIENT_S, Lab, ModelMesh
 
-LINK_SHARE = 0.15
+LINK_SHARE = 0.2
 
 
-def test_steps_keep_the_pace_of_their_links_with_every_lab(monkeypatch):
-    def add_delay(run, **changes):
-        return replace(run, optimizer=replace(run.optimizer, gradient_delay=1), **changes)
+@pytest.fixture
+def transfer_counts(monkeypatch):
+    """How often each peer has received each chunk. All fetched chunks count under None."""
+    counts, handle_message = Counter(), MeshNode.handle_message
 
-    monkeypatch.setattr(lab_model, "replace", add_delay)
-    mesh = ModelMesh([Lab(link_share=LINK_SHARE) for _ in range(4)], 512, has_shared_links=True)
-    durations_s, transfer_s = mesh.run_steps(12)[6:], 1.5 * GRADIENT_S / LINK_SHARE
-    assert sum(durations_s) < len(durations_s) * transfer_s
-    assert max(durations_s) < 1.25 * transfer_s
-    assert all(mesh.count_shards())
+    def count_transfer(node, sender, message, payload):
+        if isinstance(message, PoolSum | FinishedChunk):
+            chunk = (type(message), message.step_id, message.gradient_index)
+            counts[sender, node.settings.name, chunk] += 1
+        elif isinstance(message, FetchReply) and message.key.kind == "gradient_chunk":
+            counts[None] += 1
+        handle_message(node, sender, message, payload)
+
+    monkeypatch.setattr(MeshNode, "handle_message", count_transfer)
+    return counts
+
+
+@pytest.mark.parametrize("has_shared_links", [True, False], ids=["fair", "FIFO"])
+def test_steps_take_the_time_of_their_transfers(has_shared_links, transfer_counts, caplog):
+    labs = [Lab(link_share=LINK_SHARE) for _ in range(4)]
+    mesh = ModelMesh(labs, 512, has_shared_links=has_shared_links, gradient_delay=1)
+    step_s = mean(mesh.run_steps(10)[4:])
+    gather_s = mesh.peers[0].node.replica.gradient_bytes / mesh.bytes_per_s
+    # A FIFO interface also carries its pool's sum.
+    limit_s = 0.75 * (GRADIENT_S + gather_s) / LINK_SHARE + GRADIENT_S * (not has_shared_links)
+    assert step_s == pytest.approx(limit_s, rel=0.05)
+    assert "no delivery" not in caplog.text and all(mesh.count_shards())
+    assert transfer_counts[None] == 0 and set(transfer_counts.values()) == {1}
+
+
+def test_unequal_pools_stay_busy_and_repeat_no_shard():
+    labs = [Lab(core_count=60), Lab(shard_s=20), Lab(shard_s=8), Lab()]
+    mesh = ModelMesh(labs, 512, noise=0.05, has_shared_links=True, gradient_delay=1)
+    step_s = mean(mesh.run_steps(12)[6:])
+    limit_s = 512 / sum(lab.core_count / lab.shard_s for lab in labs) + Lab.transfer_s
+    assert step_s == pytest.approx(limit_s, rel=0.1)
+    assert {sum(mesh.count_shards(step)) for step in range(5, 13)} == {512}

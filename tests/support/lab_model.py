@@ -64,6 +64,7 @@ class Lab:
     is_relayed: bool = False
     """The lab has no address. These two need `ModelMesh(has_shared_links=True)`."""
     peer_slowdown: float = 1.0
+    max_open_steps: int = 2
 
 
 @dataclass
@@ -82,30 +83,30 @@ class _Work:
 class ModelPool:
     def __init__(self, mesh, peer):
         self._mesh, self._peer, self._lab = mesh, peer, peer.lab
-        self._work, self._step_id, self._shard_s = {}, None, None
+        self._work, self._shard_s = {}, None
         self._rate_error, self._started_at = 1.0, mesh.world.time
         peer.process.call_later(TICK_S, self._advance_work)
 
     def publish_weights(self, step_id, chunk_index, buffer):
-        if step_id != self._step_id:
-            self._step_id, self._work = step_id, {}
+        pass
 
     def assign(self, step_id, shards, tokens, indices):
-        assert not any(other & shards for other in self._work)
+        assigned = [other for other_id, other in self._work if other_id == step_id]
+        assert not any(other & shards for other in assigned)
         mesh = self._mesh
         # Every message and disk job draws from `world.random`, which would reshuffle this noise.
-        generator = random.Random(f"{mesh.seed} {self._peer.name} {step_id.step} {len(self._work)}")
+        generator = random.Random(f"{mesh.seed} {self._peer.name} {step_id.step} {len(assigned)}")
         factor = generator.lognormvariate(0, mesh.noise) * mesh.step_factors.get(step_id.step, 1)
         mesh.factors.setdefault(step_id.step, {}).setdefault(self._peer.name, factor)
         cold_s = 0.0 if self._shard_s else self._lab.cold_s
-        self._work[shards] = _Work(step_id, len(shards), sorted(indices), factor, cold_s)
+        self._work[step_id, shards] = _Work(step_id, len(shards), sorted(indices), factor, cold_s)
         mesh.started.append((step_id.step, self._peer.name, len(shards)))
 
     def cancel(self, step_id, shards):
-        self._work.pop(shards, None)
+        self._work.pop((step_id, shards), None)
 
     def close_step(self, step_id):
-        self._work = {}
+        self._work = {key: work for key, work in self._work.items() if work.step_id != step_id}
 
     def set_run(self, run):
         pass
@@ -127,6 +128,7 @@ class ModelPool:
             remaining_s if self._mesh.reports_remaining else None,
             self._count_cores(),
             throughput,
+            max_open_steps=self._lab.max_open_steps,
         )
 
     def _count_cores(self):
@@ -135,9 +137,9 @@ class ModelPool:
     def _list_queue(self):
         """Yield each assignment, its start and its end. It starts once cores fall idle."""
         start_s = 0.0
-        for shards, work in list(self._work.items()):
+        for key, work in sorted(self._work.items(), key=lambda item: item[1].step_id.step):
             end_s = start_s + (1 - work.progress) * self._get_duration(work)
-            yield shards, start_s, end_s
+            yield key, start_s, end_s
             start_s = max(start_s, end_s - LATENCY_SHARE * self._lab.shard_s)
 
     def _count_workers(self):
@@ -161,8 +163,8 @@ class ModelPool:
         peer.process.call_later(TICK_S, self._advance_work)
         peer.host.bytes_per_s = mesh.bytes_per_s * self._lab.link_share
         self._rate_error = mesh.world.random.lognormvariate(0, RATE_NOISE)
-        for shards in [shards for shards, start_s, _ in self._list_queue() if not start_s]:
-            work = self._work[shards]
+        for step_id, shards in [key for key, start_s, _ in self._list_queue() if not start_s]:
+            work = self._work[step_id, shards]
             work.progress += TICK_S / self._get_duration(work)
             work.elapsed_s += TICK_S
             progresses, costs = COLD_REPORTED_COSTS if work.cold_s else REPORTED_COSTS
@@ -171,7 +173,7 @@ class ModelPool:
                     np.interp(work.progress, progresses, costs)
                 )
             if work.progress > FORWARD_SHARE and self._lab.is_miscomputing:
-                del self._work[shards]
+                del self._work[step_id, shards]
                 peer.node.driver.handle_pool_failure(work.step_id, shards, "not finite")
                 continue
             due_count = len(work.indices) * (work.progress - FORWARD_SHARE) / (1 - FORWARD_SHARE)
@@ -183,7 +185,7 @@ class ModelPool:
                 fields = (shards, mesh.sums[index], mesh.checksums[index])
                 work.sums.append(CheckedPartial(work.step_id, index, *fields))
             if work.progress >= 1:
-                del self._work[shards]
+                del self._work[step_id, shards]
             while work.sums and (self._lab.is_streaming or work.progress >= 1):
                 peer.handle_pool_sum(work.sums.pop(0))
 
@@ -214,6 +216,7 @@ class ModelMesh:
         step_factors=None,
         reports_remaining=True,
         has_shared_links=False,
+        gradient_delay=0,
     ):
         self.seed, self.noise, self.reports_remaining = seed, noise, reports_remaining
         self.factors = {}
@@ -227,7 +230,11 @@ class ModelMesh:
         layout = Layout([[TensorSpec("weights", (48 * 8, BLOCK_SIZE))]], CHUNK_SIZE)
         base = create_scenario(0)
         run = replace(
-            base.run, steps=10**6, batch=BatchConfig(sequences=shard_count), evaluation=None
+            base.run,
+            steps=10**6,
+            batch=BatchConfig(sequences=shard_count),
+            optimizer=replace(base.run.optimizer, gradient_delay=gradient_delay),
+            evaluation=None,
         )
         changes = {
             "run": run,

@@ -5,8 +5,10 @@ have a network of their own.
 """
 
 import random
+from bisect import insort
 from collections import defaultdict, deque
 from functools import partial
+from operator import itemgetter
 
 from burstmesh.net.frames import HEADER
 from burstmesh.testbed.simulator.network import SimulatedLink
@@ -33,7 +35,8 @@ class SharedLink(SimulatedLink):
             return super().send(message)
         head = self._protocol.encode_head(message, len(payload))[HEADER.size :]
         self.queued_bytes += len(payload)
-        return self.frames.append((head, bytes(payload), on_sent))
+        frame, first_index = (head, bytes(payload), on_sent, priority), min(1, len(self.frames))
+        return insort(self.frames, frame, first_index, key=itemgetter(3))
 
     def get_statistics(self):
         statistics, other = super().get_statistics(), self.other_end
@@ -47,7 +50,7 @@ class SharedLink(SimulatedLink):
         start_bytes = self._sent_bytes + int(self.progress_bytes)
         self.progress_bytes += byte_count
         while self.frames and len(self.frames[0][1]) <= self.progress_bytes:
-            head, payload, on_sent = self.frames.popleft()
+            head, payload, on_sent, _ = self.frames.popleft()
             self.progress_bytes -= len(payload)
             host, interface = self.other_end.host, self.other_end.host.interface
             host.interface = None

@@ -40,8 +40,6 @@ from burstmesh.training.partial import CheckedPartial, StepId, add_checksum, mer
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet
 
-RELEASE_SLICE_COUNT = 16
-
 logger = logging.getLogger(__name__)
 
 
@@ -84,6 +82,7 @@ class AllReduce:
         epoch: int,
         holds: StepHolds,
         merge_timer: MergeTimer,
+        has_backlog: Callable[[str], bool],
         on_finished: Callable[["AllReduce", int, Buffer], None],
         on_corruption: Callable[[], None],
         on_weights_mismatch: Callable[[str], None],
@@ -106,8 +105,9 @@ class AllReduce:
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
         self._holds = holds
-        self._is_closed = self._is_deferred = False
+        self._is_closed = False
         self._merge_timer = merge_timer
+        self._has_backlog = has_backlog
         self._first_weights: tuple[str, bytes] | None = None
         """The sender and the weights digest of the first sum that this peer received as owner."""
         self._owners: dict[str, ChunkSet] = {}
@@ -135,10 +135,6 @@ class AllReduce:
     def is_complete(self) -> bool:
         return len(self.digests) == len(self._layout.gradient_chunks)
 
-    @property
-    def has_unfinished_own_chunks(self) -> bool:
-        return bool(self._owners.get(self._neighbors.name, ChunkSet()).mask & ~self._finished_mask)
-
     def has_backlogged_owner(self) -> bool:
         """Return whether the owner of an unfinished chunk has data queued for this peer."""
         reachable = self._neighbors.reachable
@@ -147,16 +143,6 @@ class AllReduce:
             for name, chunks in self._owners.items()
             if name in reachable and chunks.mask & ~self._finished_mask
         )
-
-    def set_deferred(self, is_deferred: bool) -> None:
-        """A deferred all-reduce sends nothing, so that it delays no chunk of an earlier step."""
-        if is_deferred != self._is_deferred:
-            self._is_deferred = is_deferred
-            # In chunk order, since the links share this peer's encoders and its uplink.
-            count = len(self._layout.gradient_chunks)
-            for number in () if is_deferred else range(1, RELEASE_SLICE_COUNT + 1):
-                for name in self._neighbors.reachable:
-                    self._send_due(name, (1 << count * number // RELEASE_SLICE_COUNT) - 1)
 
     def list_unfinished(self) -> list[int]:
         return [i for i in range(len(self._layout.gradient_chunks)) if i not in self.digests]
@@ -243,7 +229,8 @@ class AllReduce:
     def handle_receipt(self, name: str, receipt: Receipt | None) -> None:
         """Repeat what `name` has not confirmed for a timeout after the link fell idle."""
         now, link = self._runtime.get_time(), self._neighbors.get_link(name)
-        if receipt != self._receipts.get(name) or (link and link.queued_bytes):
+        is_link_busy = (link and link.queued_bytes) or self._has_backlog(name)
+        if receipt != self._receipts.get(name) or is_link_busy or self._sender.is_coding:
             self._active_at[name] = now
         if receipt:
             self._receipts[name] = receipt
@@ -368,7 +355,7 @@ class AllReduce:
         for name in [self._neighbors.name, *self._neighbors.reachable]:
             self._send_due(name)
 
-    def _send_due(self, name: str, allowed_mask: int = -1) -> None:
+    def _send_due(self, name: str) -> None:
         """Send `name` every chunk that it should have from this peer and has not been sent."""
         own_name, step = self._neighbors.name, self.step_id.step
         epoch, holds = self.epoch, self._holds.known
@@ -380,11 +367,11 @@ class AllReduce:
                 for index in ChunkSet(due_mask):
                     self._add_received_sum(shards, self._own_sums[shards][index])
             return
-        heartbeat = None if self._is_deferred else self._neighbors.reachable.get(name)
+        heartbeat = self._neighbors.reachable.get(name)
         if not heartbeat or not self._min_committed_step <= heartbeat.committed_step < step:
             return
         receipt = self._receipts.get(name)
-        needed_mask = allowed_mask & ~receipt.finished.mask if receipt else allowed_mask
+        needed_mask = ~receipt.finished.mask if receipt else -1
         confirmed = dict(receipt.pool_sums) if receipt else {}
         for shards in self._planned:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0

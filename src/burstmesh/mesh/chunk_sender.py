@@ -24,6 +24,10 @@ class ChunkSender:
         self._recipients: dict[int, list[tuple[str, PoolSum | FinishedChunk]]] = {}
         """By the id of each buffer that is being coded, so that a broadcast takes one job."""
 
+    @property
+    def is_coding(self) -> bool:
+        return bool(self._recipients)
+
     def send_chunk(self, name: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         if len(packed) < MIN_CODED_BYTES:
             self._queue_payload(name, message, packed)

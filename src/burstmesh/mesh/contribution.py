@@ -121,6 +121,7 @@ class Contribution:
             self._timer.get_throughput(pool),
             self._timer.get_overruns(pool, self._runtime.get_time()),
             math.inf if is_stalled else pool.remaining_s,
+            pool.max_open_steps,
         )
 
     def open_step(

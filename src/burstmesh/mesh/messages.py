@@ -146,6 +146,7 @@ class Capacity(msgspec.Struct, frozen=True, array_like=True):
     overruns: Overruns = Overruns()
     remaining_s: float | None = None
     """The pool's estimate of the time until it has delivered its assignments."""
+    max_open_steps: int = 1
 
 
 class _Report(msgspec.Struct, frozen=True, array_like=True):

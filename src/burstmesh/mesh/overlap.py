@@ -62,14 +62,6 @@ class StepOverlap:
             if not is_open and self._replica.verify_scalars():
                 self._publish_version(step_id, versions[step_id])
 
-    def order_transfers(self) -> None:
-        """Links are FIFO, so a step's chunks leave only after this peer's of every earlier step."""
-        is_deferred = False
-        for step_id in self._replica.get_stored_versions():
-            all_reduce = self._steps.get_all_reduce(step_id)
-            all_reduce.set_deferred(is_deferred)
-            is_deferred |= all_reduce.has_unfinished_own_chunks
-
     def build_report(self) -> PoolReport:
         """Return the fields on the pool's progress."""
         computed = {w.step.number: tuple(w.results.computed) for w in self._contribution.open_steps}

@@ -130,7 +130,6 @@ class StepDriver:
         replica, catch_up = self._replica, self._catch_up
         self._follow_epochs()
         has_amendments = self._select_amendments()
-        self.overlap.order_transfers()
         self.contribution.forward_sums()
         if self.contribution.update_holds():
             self._context.schedule_heartbeat()
@@ -147,7 +146,8 @@ class StepDriver:
 
     def handle_tick(self) -> None:
         catch_up = self._catch_up
-        if not (self.is_finished or catch_up.download or catch_up.get_record()):
+        record = self._consensus.chosen or catch_up.get_record()
+        if not (self.is_finished or catch_up.download or record):
             catch_up.request_records()
         if self._recomputation.is_needed and self._replica.step not in self.steps.get_plans():
             self._update_pool_activity()
@@ -346,6 +346,7 @@ class StepDriver:
             step.epoch,
             step.holds,
             self.speed.merge_timer,
+            self.speed.has_backlog,
             self._add_chunk,
             partial(self._replica.report_fault, CHANGED_CHUNK_FAULT),
             partial(self.retract_step, step),
@@ -358,10 +359,6 @@ class StepDriver:
             step.is_complete = True
             if step.holds.is_held:
                 self._context.schedule_heartbeat()
-        plan = self.steps.get_plans().get(step_id.step)
-        is_own = plan and gradient_index in plan.owners.get(self._neighbors.name, ())
-        if is_own and not all_reduce.has_unfinished_own_chunks:
-            self._schedule_overlap()
         if is_next := step_id == self._replica.next_step_id:
             self._measure_chunk(all_reduce, gradient_index)
         if all_reduce.is_complete and (is_next or step_id in self._replica.get_stored_versions()):

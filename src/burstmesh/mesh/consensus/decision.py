@@ -88,7 +88,9 @@ class StepDecision:
         chosen = consensus.chosen or self._catch_up.get_record()
         record = self.get_record()
         lag = self._catch_up.known_step - replica.head.step
-        if lag > 1:
+        # With a delay, the others can commit the following step while its chunks are in transit.
+        is_behind = lag > (2 if replica.state.versions and step.plan else 1)
+        if is_behind:
             self._catch_up.prefetch_steps()
 
         all_reduce = step.get_all_reduce(replica.next_step_id)
@@ -99,7 +101,7 @@ class StepDecision:
             is_late = idle_s > FETCH_DELAY_S or (chosen and not all_reduce.digests)
             if replica.state.versions and all_reduce.has_backlogged_owner():
                 is_late = idle_s > BACKLOG_FETCH_DELAY_S
-            if is_late or lag > 1 or digests:
+            if is_late or is_behind or digests:
                 self._catch_up.request_gradient(record)
             if chosen and digests:
                 self._refuse_lone_recomputation()

@@ -3,6 +3,7 @@
 A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader counts
 the chunks that each link still owes. A link that keeps delivering them is never lost. One that does
 not is timed while a majority with workers has nothing left to exchange, and could continue alone.
+Chunks of later steps may precede the owed ones in the recipient's queue, so they count as progress.
 """
 
 import logging
@@ -33,7 +34,8 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Stall:
     owed_count: int
-    """The chunks that the link owed when it last made enough progress."""
+    later_count: int
+    """At the last progress: the link's owed chunks, and its recipient's chunks of later steps."""
     duration_s: float = 0.0
 
 
@@ -74,12 +76,18 @@ class DeliveryMonitor:
             return set()
         limit_s = max(self._min_stall_s, step_s / 2)
         min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
+        min_later_count = min_progress * sum(map(len, plan.owners.values()))
+        later_counts = {name: _count_later_chunks(h, plan.step) for name, h in peers.items()}
         for link, count in owed_counts.items():
-            stall = self._stalls.get(link)
-            if stall and 0 <= stall.owed_count - count < min_progress * stall.owed_count:
+            stall, later_count = self._stalls.get(link), later_counts[link[1]]
+            if (
+                stall
+                and 0 <= stall.owed_count - count < min_progress * stall.owed_count
+                and later_count - stall.later_count < min_later_count
+            ):
                 stall.duration_s += elapsed_s
             else:
-                self._stalls[link] = _Stall(count)
+                self._stalls[link] = _Stall(count, later_count)
         durations_s = {link: self._stalls[link].duration_s for link in owed_counts}
         if max(durations_s.values()) <= limit_s:
             return set()
@@ -161,6 +169,16 @@ def count_owed_chunks(
             if owned & finished[owner] & ~finished[name]:
                 ready_links.add((owner, name))
     return {link: counts[link] for link in sorted(ready_links) if link[0] != link[1]}
+
+
+def _count_later_chunks(heartbeat: Heartbeat, step: int) -> int:
+    """Return the number of sums and finished chunks that the peer has of the steps after `step`."""
+    return sum(
+        len(receipt.finished) + sum(len(chunks) for _, chunks in receipt.pool_sums)
+        for later_step, report in heartbeat.steps.items()
+        if later_step > step
+        for receipt in report.receipts
+    )
 
 
 def _list_pairs(links: Collection[tuple[str, str]]) -> list[MemberPair]:

@@ -133,7 +133,9 @@ def estimate_pools(capacities: Mapping[str, Capacity], overruns: Mapping[str, fl
         is_cold = not (capacity.throughput or capacity.overruns.expected_s)
         latency_s = (pool.latency_s + is_cold * cold_start_s) * overrun
         throughput = Throughput(latency_s, pool.shards_per_s / overrun, min_s)
-        labs[name] = LabEstimate(core_count, throughput, is_cold=is_cold)
+        labs[name] = LabEstimate(
+            core_count, throughput, is_cold=is_cold, max_open_steps=capacity.max_open_steps
+        )
     return labs
 
 

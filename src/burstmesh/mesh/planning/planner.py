@@ -275,7 +275,8 @@ class Planner:
     def _repair_step(self, plan: Plan, usable: Heartbeats, workload: Workload, leader: str) -> Work:
         usable = _omit_unstarted(plan, usable, leader)
         repair = self._repairs.setdefault(plan.step, StepRepair(workload))
-        assignments = repair.repair_assignments(plan, usable, self._runtime.get_time())
+        later_plans = [later for step, later in self._get_plans().items() if step > plan.step]
+        assignments = repair.repair_assignments(plan, usable, later_plans, self._runtime.get_time())
         contributors = {a.name for a in assignments if not a.is_probe and a.name in usable}
         possible_owners = self._list_possible_owners(usable, contributors, leader)
         owners = {name: chunks for name, chunks in plan.owners.items() if name in possible_owners}

@@ -39,7 +39,7 @@ class StepRepair:
         self._late_since: float | None = None
 
     def repair_assignments(
-        self, plan: Plan, peers: Mapping[str, Heartbeat], now: float
+        self, plan: Plan, peers: Mapping[str, Heartbeat], later_plans: Sequence[Plan], now: float
     ) -> list[ShardAssignment]:
         capacities = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
         latest = {n: c.overruns.samples[-1][1] for n, c in capacities.items() if c.overruns.samples}
@@ -67,6 +67,8 @@ class StepRepair:
         }
         late = self._list_late(valid, remaining_s)
         busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
+        if math.inf not in remaining_s.values():
+            busy_names |= _find_computing_labs(later_plans, peers)
         # What a lab has just needed counts in full, since all labs may be slow in this step.
         overruns = {name: max(overrun, latest.get(name, 0)) for name, overrun in overruns.items()}
         idle = {
@@ -158,6 +160,18 @@ class StepRepair:
         cover = covers.get(self._shard_count, [])
         limit_s = max(list_times(cover), default=0.0) / REMAINING_NOISE_RATIO
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
+
+
+def _find_computing_labs(plans: Sequence[Plan], peers: Mapping[str, Heartbeat]) -> set[str]:
+    """Return the labs that have begun an assignment of `plans`, and not finished it."""
+    return {
+        assignment.name
+        for plan in plans
+        for assignment in plan.assignments
+        if (heartbeat := peers.get(assignment.name))
+        and heartbeat.pool.has_begun(plan.step)
+        and not (assignment.is_probe or is_assignment_finished(assignment, plan.step, heartbeat))
+    }
 
 
 def _get_confirmation_s(repeat_s: float, late_s: float) -> float:

@@ -75,6 +75,10 @@ class SpeedMeter:
             probe=self._request,
         )
 
+    def has_backlog(self, name: str) -> bool:
+        """Return whether data for member `name` has been unacknowledged for two round trips."""
+        return name in self._links and self._links[name].backlog_since < math.inf
+
     def request_probe(self, name: str) -> None:
         self._request = ProbeRequest(name, self._runtime.get_time())
         self._start_probe(name)

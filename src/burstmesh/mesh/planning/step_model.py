@@ -47,6 +47,8 @@ class LabEstimate(NamedTuple):
     """For each member whose link to this lab is relayed, the relay."""
     is_cold: bool = False
     """The pool has not been measured, nor spent a step on an assignment."""
+    max_open_steps: int = 1
+    """With 2 and a window of 2, the pool's latency overlaps the previous step's shards."""
 
 
 Labs: TypeAlias = Mapping[str, LabEstimate]
@@ -193,7 +195,8 @@ class StepModel:
         )
         pool_link_s = max(weights_s, workload.sum_bytes / lab.lan)
         min_s = max(transfer_s, pool_link_s, self._update_s, *link_times_s)
-        return Cycle(lab.throughput, self.stream_s, delay_s, min_s, workload.window)
+        hidden_s = lab.throughput.latency_s * (min(workload.window, lab.max_open_steps) > 1)
+        return Cycle(lab.throughput, self.stream_s, delay_s, min_s, workload.window, hidden_s)
 
 
 class Cycle(NamedTuple):
@@ -206,17 +209,20 @@ class Cycle(NamedTuple):
     min_s: float
     """The time of the busiest link or CPU, which no window hides."""
     window: int
+    hidden_s: float
+    """The part of the pool's time in which it also computes the previous step."""
 
     def estimate_step_s(self, shard_count: int) -> float:
         end_s = self.throughput.estimate_end_s(shard_count)
         first_sum_s = end_s - min(self.stream_s, BACKWARD_SHARE * end_s)
-        return max(self.min_s, end_s, (first_sum_s + self.delay_s) / self.window)
+        return max(self.min_s, end_s - self.hidden_s, (first_sum_s + self.delay_s) / self.window)
 
     def count_shards(self, step_s: float) -> int:
         """Return the most shards with which `estimate_step_s` is at most `step_s`."""
         latency_s, shards_per_s, min_end_s = self.throughput
         first_sum_s = self.window * step_s - self.delay_s
-        end_s = min(step_s, first_sum_s + self.stream_s, first_sum_s / (1 - BACKWARD_SHARE))
+        end_s = min(first_sum_s + self.stream_s, first_sum_s / (1 - BACKWARD_SHARE))
+        end_s = min(end_s, step_s + self.hidden_s)
         if step_s < self.min_s or end_s < max(min_end_s, latency_s):
             return 0
         return int(shards_per_s * (end_s - latency_s))
