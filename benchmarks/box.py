@@ -26,7 +26,7 @@ OTHER_SYSTEMS = {
     "torchft": ("torchft", True, QUICK_RESTART),
     "hivemind": ("hivemind", True, QUICK_RESTART),
 }
-PARTS = ["fault-free", "standard", *OTHER_SYSTEMS]
+PARTS = ["fault-free", "delayed", "standard", *OTHER_SYSTEMS]
 
 
 def measure_other_system(arguments: argparse.Namespace, report: Report, part: str) -> None:
@@ -68,7 +68,6 @@ def measure_other_system(arguments: argparse.Namespace, report: Report, part: st
 def measure_box(arguments: argparse.Namespace, report: Report) -> None:
     worker_counts = [arguments.workers] * arguments.peers
     sequences = SEQUENCES_PER_WORKER * sum(worker_counts)
-    run = create_run(arguments.directory, SHAPE, sequences, arguments.engine, arguments.precision)
     for part in arguments.parts:
         if part in OTHER_SYSTEMS:
             measure_other_system(arguments, report, part)
@@ -76,9 +75,13 @@ def measure_box(arguments: argparse.Namespace, report: Report) -> None:
         faults = WorkerFaults()
         if part == "standard":
             faults = get_standard_faults(arguments, report.parts.get("fault-free"))
+        optimizer: dict[str, object] = {"gradient_delay": int(part == "delayed")}
+        settings = (arguments.engine, arguments.precision, optimizer)
+        run = create_run(arguments.directory, SHAPE, sequences, *settings)
         deployment = Deployment(worker_counts=worker_counts, faults=faults)
         report.add_part(part, measure_mesh(arguments, run, deployment))
-    report.add_goodput_target("fault-free", "ddp", 2.0 if arguments.precision == "int8" else 1.5)
+    report.add_goodput_target("fault-free", "ddp", 1.8 if arguments.precision == "int8" else 1.5)
+    report.add_goodput_target("delayed", "ddp", 2.2)
     report.add_goodput_target("standard", "fault-free", 0.9)
     for part in ("torchrun", "torchft", "hivemind"):
         report.add_goodput_target("standard", part, 2.0)

@@ -15,7 +15,16 @@ from burstmesh.errors import InputError
 from burstmesh.monitoring.timeline import TimelineEvent, read_timeline
 from burstmesh.testbed.worker_events import read_events
 
-PHASE_EVENTS = ("step_start", "attempt", "pool_done", "scatter", "gather", "gradient_complete")
+PHASE_EVENTS = (
+    "step_start",
+    "attempt",
+    "pool_done",
+    "scatter",
+    "gather",
+    "gradient_complete",
+    "optimizer",
+    "apply",
+)
 RATE_SUFFIX = "_bytes_per_s"
 """Ends the names of a plan event's link estimates. Those of the LAN start with "lan"."""
 
@@ -38,7 +47,7 @@ def summarize_run(
     token_count = sum(summary.tokens for summary in log[arguments.warmup_steps :])
     figures |= summarize_commits(times, token_count)
     figures["mean_step_s"] = (times[-1] - times[0]) / len(steps)
-    figures["target_step_s"] = figures["mean_step_s"] / scale.TIME_SCALE
+    figures["target_step_s"] = figures["mean_step_s"] / recording.factors.time_factor
     attempts_s = [
         cpu_s
         for step in steps
@@ -64,12 +73,12 @@ def summarize_run(
             and not _read_events(recording.directories[-1], step, "attempt")
             for step in steps
         )
-    return figures | _summarize_plans(variant, recording.directories, steps)
+    return figures | _summarize_plans(variant, recording, steps)
 
 
-def _summarize_plans(variant: scale.Variant, peers: list[Path], steps: range) -> Figures:
-    plans = [[_read_events(peer, step, "plan") for peer in peers] for step in steps]
-    estimates = [_get_estimates(events) for events in plans[-1]]
+def _summarize_plans(variant: scale.Variant, recording: Recording, steps: range) -> Figures:
+    plans = [[_read_events(peer, step, "plan") for peer in recording.directories] for step in steps]
+    estimates = [_get_estimates(events, recording.factors) for events in plans[-1]]
     errors = []
     for index, rates in enumerate(estimates):
         for name, rate in rates.items():
@@ -102,19 +111,21 @@ def print_steps(recording: Recording) -> None:
                 times = [event.unix_time for event in _read_events(peer, step, name)]
                 ends = [f"{time - origin:.2f}" for time in sorted({*times[:1], *times[-1:]})]
                 cells += f" {'-'.join(ends):>11}"
-            completed_at = min([completed_at, *times])
+                if name == "gradient_complete":
+                    completed_at = min([completed_at, *times])
             if plans := _read_events(peer, step, "plan"):
                 fields = plans[-1].fields
                 cells += f"{len(plans):7}{fields['shard_count']:7}{fields['owned_chunk_count']:7} "
-                cells += "".join(f" {name} {rate}" for name, rate in _get_estimates(plans).items())
+                rates = _get_estimates(plans, recording.factors)
+                cells += "".join(f" {name} {rate}" for name, rate in rates.items())
             print(f"{step:4}{index:5}{cells}")
         origin = completed_at
 
 
-def _get_estimates(plans: list[TimelineEvent]) -> dict[str, int]:
+def _get_estimates(plans: list[TimelineEvent], factors: scale.Scale) -> dict[str, int]:
     """Return the link estimates of the last of a peer's `plans`, in `target`'s Mbit/s."""
     return {
-        name.removesuffix(RATE_SUFFIX): round(value * 8e-6 / scale.RATE_SCALE)
+        name.removesuffix(RATE_SUFFIX): round(value * 8e-6 / factors.rate_factor)
         for plan in plans[-1:]
         for name, value in plan.fields.items()
         if name.endswith(RATE_SUFFIX) and value

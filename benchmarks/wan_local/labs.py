@@ -41,6 +41,7 @@ class Recording:
     """All times are Unix times."""
 
     directories: list[Path]
+    factors: scale.Scale
     started_at: float
     counters: dict[int, list[dict[str, float]]] = field(default_factory=dict)
     """Those of each lab, when the first peer had logged each step."""
@@ -50,16 +51,22 @@ class Recording:
 
 class Lab:
     def __init__(
-        self, directory: Path, index: int, variant: scale.Variant, network: Network, cgroup: Cgroup
+        self,
+        directory: Path,
+        index: int,
+        variant: scale.Variant,
+        factors: scale.Scale,
+        network: Network,
+        cgroup: Cgroup,
     ) -> None:
         self.directory = directory / f"peer-{index:02}"
         self._cgroup = cgroup
         self._site = network.add_site(
-            variant.get_target_wan_rate(index) * scale.RATE_SCALE,
-            scale.ROUND_TRIP_S / 4,
+            variant.get_target_wan_rate(index) * factors.rate_factor,
+            factors.round_trip_s / 4,
             accounting.get_cgroup_prefix(cgroup.create_child(f"wan-{index}")),
         )
-        self._host = self._site.add_host(scale.INTERFACE_MEGABITS_PER_S)
+        self._host = self._site.add_host(factors.interface_megabits_per_s)
         self._address = f"{self._host.address}:{PEER_PORT}"
         self.init_option = f"--peer={self.directory.name}"
         if variant.is_firewalled(index):
@@ -68,7 +75,8 @@ class Lab:
             self.init_option += f"={self._address}"
         self._peer_cgroup = cgroup.create_child(self.directory.name)
         self._host_cgroups: list[Cgroup] = []
-        self._quotas = ThreadQuotas(self._peer_cgroup, variant.get_core_speed(index))
+        quota = min(1.0, factors.peer_core_quota * variant.get_peer_speed(index))
+        self._quotas = ThreadQuotas(self._peer_cgroup, quota)
 
     def configure_peer(self, command: list[str], pool: dict[str, object], last_step: int) -> None:
         path = self.directory / "peer.toml"
@@ -135,24 +143,31 @@ class Lab:
 
 
 def run_labs(
-    arguments: argparse.Namespace, python: str, variant: scale.Variant, directory: Path
+    arguments: argparse.Namespace,
+    python: str,
+    variant: scale.Variant,
+    factors: scale.Scale,
+    directory: Path,
 ) -> Recording:
     """Train `--directory`/run.toml in `directory`, until the last step or a stall."""
     shutil.rmtree(directory, ignore_errors=True)
     command = [python, "-P", "-m", "burstmesh"]
     last_step = arguments.warmup_steps + arguments.steps
     with accounting.create_cgroup() as cgroup, Network() as network, ExitStack() as stack:
-        labs = [Lab(directory, index, variant, network, cgroup) for index in range(arguments.labs)]
+        labs = [
+            Lab(directory, index, variant, factors, network, cgroup)
+            for index in range(arguments.labs)
+        ]
         options = [f"--dir={directory}", *(lab.init_option for lab in labs)]
         init_command = [*command, "init", str(arguments.directory / "run.toml"), *options]
         subprocess.run(init_command, check=True, stdout=subprocess.DEVNULL)
-        _write_faults(arguments, directory / "faults.toml")
+        _write_faults(arguments, factors, directory / "faults.toml")
         for lab in labs:
             # The last measured step also overlaps the following ones.
             lab.configure_peer(command, parse_settings(arguments.pool), last_step + 2)
             stack.callback(shutil.rmtree, get_vote_digest_path(lab.directory), ignore_errors=True)
             stack.callback(lab.stop_peer, signal.SIGTERM)
-        recording = Recording([lab.directory for lab in labs], time.time())
+        recording = Recording([lab.directory for lab in labs], factors, time.time())
         for lab in labs:
             lab.start_peer()
             stack.callback(lab.peer.send_signal, signal.SIGTERM)
@@ -168,11 +183,11 @@ def run_labs(
     return recording
 
 
-def _write_faults(arguments: argparse.Namespace, path: Path) -> None:
+def _write_faults(arguments: argparse.Namespace, factors: scale.Scale, path: Path) -> None:
     faults = msgspec.structs.replace(
         STANDARD_FAULTS,
-        launch_delay_median_s=STANDARD_FAULTS.launch_delay_median_s * scale.TIME_SCALE,
-        step_seconds=arguments.step_seconds or scale.TARGET_FAULT_FREE_STEP_S * scale.TIME_SCALE,
+        launch_delay_median_s=STANDARD_FAULTS.launch_delay_median_s * factors.time_factor,
+        step_seconds=arguments.step_seconds or scale.TARGET_FAULT_FREE_STEP_S * factors.time_factor,
     )
     schedule = FaultSchedule(seed=arguments.seed, workers=faults)
     path.write_text("" if arguments.fault_free else format_toml(schedule, FaultSchedule()))
@@ -182,6 +197,7 @@ def _record_steps(
     arguments: argparse.Namespace, variant: scale.Variant, labs: list[Lab], recording: Recording
 ) -> None:
     last_step = arguments.warmup_steps + arguments.steps
+    factors = recording.factors
     readers = [StepReader(lab.directory) for lab in labs]
     step, deadline = 0, time.time() + arguments.step_timeout
     kill_at = restart_at = math.inf
@@ -193,12 +209,12 @@ def _record_steps(
                 step = summary.step
                 recording.counters[step] = [lab.read_counters() for lab in labs]
                 # After the last step, the other peers get the time to log and apply it.
-                deadline = now + (arguments.step_timeout if step < last_step else scale.ATTEMPT_S)
+                deadline = now + (arguments.step_timeout if step < last_step else factors.attempt_s)
                 if variant.restarts_peer and step + 1 == arguments.warmup_steps + KILL_STEP_OFFSET:
-                    kill_at = now + scale.ATTEMPT_S
+                    kill_at = now + factors.attempt_s
         if now >= kill_at:
             labs[-1].stop_peer(signal.SIGKILL)
-            kill_at, restart_at = math.inf, now + scale.TARGET_RESTART_DELAY_S * scale.TIME_SCALE
+            kill_at, restart_at = math.inf, now + scale.TARGET_RESTART_DELAY_S * factors.time_factor
         if now >= restart_at:
             labs[-1].start_peer()
             recording.restarted_at, restart_at = now, math.inf

@@ -1,6 +1,6 @@
 """The scenario's parameters, each derived from `target`'s. journal/wan-local.md has the sources.
 
-Bytes shrink by BYTE_SCALE and durations by TIME_SCALE, so rates change by their quotient.
+Bytes shrink by BYTE_SCALE and durations with an attempt, so rates change by their quotient.
 """
 
 from dataclasses import dataclass
@@ -9,34 +9,39 @@ TARGET_PARAMETERS = 354.8e6
 TARGET_ATTEMPT_S = 11.0
 """The CPU time of one shard on the contended cores of the four real labs."""
 TARGET_CORE_SPEED = 5.6 / TARGET_ATTEMPT_S
-"""That of those cores, relative to the Zen 5 on which ATTEMPT_S was measured."""
+"""That of those cores, relative to Zen 5."""
 TARGET_OPTIMIZER_S = (4.3, 2.0, 9.0, 6.7)
 """Evenly spaced over the range of the real peers, whose machines were unequally contended."""
 OPTIMIZER_S = 3.0
-"""That of a peer with PEER_CORE_SPEED and commit 123f9b9, in `target`'s seconds."""
+"""That of a peer with `Scale.peer_core_speed` and commit 123f9b9, in `target`'s seconds."""
 TARGET_ROUND_TRIP_S = 0.1
 TARGET_INTERFACE_MEGABITS_PER_S = 1000
 """A peer's interface carries the traffic of its pool and of its WAN link."""
 TARGET_FAULT_FREE_STEP_S = 20.0
 TARGET_RESTART_DELAY_S = 30.0
 
-MODEL = {"layers": 24, "width": 256, "heads": 4, "vocab_size": 12565, "context_length": 2048}
+MODEL = {"layers": 24, "width": 256, "heads": 4, "vocab_size": 12565}
 """It has the depth of 355m and the same share of parameters in its embedding."""
 PARAMETERS = 22.7e6
-ATTEMPT_S = 1.5
-"""The CPU time of one shard in int8, with commit 123f9b9."""
 HOST_CORES = 2
 HOST_WORKERS = 4
 """The fewest for which a pilot runs an aggregator."""
 WORKER_MEMORY = "1GiB"
 
 BYTE_SCALE = PARAMETERS / TARGET_PARAMETERS
-TIME_SCALE = ATTEMPT_S / TARGET_ATTEMPT_S
-RATE_SCALE = BYTE_SCALE / TIME_SCALE
-PEER_CORE_SPEED = TARGET_CORE_SPEED * RATE_SCALE
 CONTENDED_PEER_SPEEDS = tuple(OPTIMIZER_S / duration_s for duration_s in TARGET_OPTIMIZER_S)
-ROUND_TRIP_S = TARGET_ROUND_TRIP_S * TIME_SCALE
-INTERFACE_MEGABITS_PER_S = TARGET_INTERFACE_MEGABITS_PER_S * RATE_SCALE
+
+
+class Scale:
+    def __init__(self, attempt_s: float, core_speed: float) -> None:
+        """`core_speed` is that of this machine in a peer's work, relative to Zen 5."""
+        self.attempt_s = attempt_s
+        self.time_factor = attempt_s / TARGET_ATTEMPT_S
+        self.rate_factor = BYTE_SCALE / self.time_factor
+        self.peer_core_speed = TARGET_CORE_SPEED * self.rate_factor
+        self.peer_core_quota = self.peer_core_speed / core_speed
+        self.round_trip_s = TARGET_ROUND_TRIP_S * self.time_factor
+        self.interface_megabits_per_s = TARGET_INTERFACE_MEGABITS_PER_S * self.rate_factor
 
 
 @dataclass(frozen=True)
@@ -44,7 +49,7 @@ class Variant:
     target_wan_rates: tuple[int, ...]
     """In `target`'s Mbit/s. The labs use them cyclically."""
     peer_speeds: tuple[float, ...] = (1.0,)
-    """Relative to PEER_CORE_SPEED, and cyclic too. The first peer is the first to campaign."""
+    """Relative to `Scale.peer_core_speed`, and cyclic too. The first peer campaigns first."""
     has_firewalls: bool = False
     """Only every fourth lab accepts connections."""
     restarts_peer: bool = False
@@ -54,8 +59,8 @@ class Variant:
     def get_target_wan_rate(self, lab_index: int) -> int:
         return self.target_wan_rates[lab_index % len(self.target_wan_rates)]
 
-    def get_core_speed(self, lab_index: int) -> float:
-        return PEER_CORE_SPEED * self.peer_speeds[lab_index % len(self.peer_speeds)]
+    def get_peer_speed(self, lab_index: int) -> float:
+        return self.peer_speeds[lab_index % len(self.peer_speeds)]
 
     def is_firewalled(self, lab_index: int) -> bool:
         return self.has_firewalls and lab_index % 4 > 0
