@@ -11,7 +11,7 @@ it can still compute k + 1 during the exchange, the optimizer and the vote of k.
 | Publish it during the evaluation? | No, its id needs every chunk | It could save half an optimizer pass a step where latency is the limit. Not built |
 | An older step gets work | The pool returns at once, and retracts a step that it leaves in mid-stream | Finishing the later step first: a stuck pool would block the oldest. The first version returned without retracting, which released a hold before its checks |
 | When is a stored version checked? | After the pool has copied it, before the first sum leaves | Before the copy, as at first: a bit could flip in between, and the weights waited for the hash |
-| The order of transfers | A step sends nothing until the peer has queued its finished chunks of earlier steps | Priority queues in every link |
+| The order of transfers | Each link's priority queue, by step | Deferring a step until the peer has queued its finished chunks of earlier ones, as at first. That idles the WAN while one lab is late. Only the simulated links had ignored priorities |
 
 ## Timing
 
@@ -40,11 +40,21 @@ The first column overstates the gain, since step 3 is computed during step 2. Th
 wide sums. A longer run is missing. Three local peers with one worker each and a 10M model gained nothing measurable (396 and 257 ms against 327 and 271,
 at a load of 49): the slowest pool took as long to deliver its sums as to compute them.
 
-## Open
+## At the WAN's limit
 
-In the model with one FIFO queue for each interface and links of 0.2 or less, later sums fill a lagging peer's queue, and the leader takes its links for lost
-from about step 9. The mean is then 33.0 s against 35.8 s synchronously, instead of 27 s. Releasing deferred sums in chunk order improved it from 39.3 s.
-Fairly shared links and the short real runs don't show it. `DeliveryMonitor` could count a link's chunks of later steps as progress.
+The model's gradient has 0.8 of a sum's bytes, so no step can beat 0.75 x 1.8 x 3.5 s over the link's share. With one FIFO queue for each interface, the pool's sum adds 3.5 s.
+Pools hold two steps here. One seed; the first row has steps 5 to 20, and the others 5 to 14.
+
+| Link of 0.2, cumulative changes | Fair links, limit 23.6 s | FIFO, limit 27.1 s | FIFO: lost links, repeated sums, fetched chunks |
+|---|---|---|---|
+| Before | 25.1 | 33.9 | 3, about 330, 24 |
+| No deferral, and fair links obey priorities. Later steps' chunks count as progress. Nothing is repeated while a link has unacknowledged data | 25.9 | 26.9 | 0, 0, 0 |
+| A peer that knows the chosen record does not fetch it, and fetches no chunk at a lag of two | **23.6** | 27.8 | 0, 0, 0 |
+
+At 0.25 a step takes 18.9 s, which is the limit too. **Wrong guess:** that the deferral caused the 1.5 s above the limit. It was the record that a lagging peer fetched
+in every step, which has the size of four chunks in this model, and of a twentieth of one at 355M. Without priorities, as in the FIFO model, steps commit in pairs.
+
+With two open steps, a lab that had finished step k counted as idle although it computed k + 1. It repeated a slower lab's shards in 3 to 5 of 20 steps at 1 Gbit/s, and now in none.
 
 ## The model check
 
