@@ -1,11 +1,14 @@
-# A restore loses the only record of a removal (open)
+# A restore lost the only record of a removal
 
 - **Found by** the mesh simulator. It has not been run on real processes.
-- **Symptom.** Of three members, one commits a removal, and the removed lab stops its peer. Before the third learns of the commit, the first
-  is restored with its old `members.toml`, and without the copy in `/dev/shm`. Its recovery waits for the removed peer, and the third has no majority. No step is lost.
-- **Cause.** No remaining disk shows that the removal committed. The third peer holds only its vote.
-- **Fixes considered, not built.** The third peer could commit the record that it voted for. But its state is the same if the other two
+- **Symptom.** Of three members, one committed a removal, and the removed lab stopped its peer. Before the third learned of the commit, the first
+  was restored with its old `members.toml`, and without the copy in `/dev/shm`. Its recovery waited for the removed peer, and the third had no majority. No step was lost.
+- **Cause.** No remaining disk showed that the removal was chosen. The third peer held only its vote.
+- **Fix.** A change of members has a third phase. A voter that sees its quorum stores the record's hash, and sends `Chosen`. A recipient does
+  the same, even while it recovers. Nobody logs the record before a majority of the new members has sent it. So any tolerated loss of disks leaves one that can finish the change.
+- **Rejected.** The third peer could commit the record that it voted for. But its state is the same if the other two
   chose another record in a later ballot, so that can break P1. A peer could write `members.toml` only once a second one has logged the change.
   But a peer that loses `data/` in that interval needs the record's hash from that file.
-- **Workaround.** Start the removed peer again.
-- **Test.** `test_remaining_members_resume_after_the_only_record_of_a_removal_is_lost`, which is expected to fail, and `test_restart_of_the_removed_peer_recovers_the_lost_removal`.
+- **Cost.** One more fsync and message delay, in steps that change the members only. If the disk is lost before the third phase ends, the removal was never
+  reported, and the old members' tolerance applies.
+- **Tests.** `tests/simulator/test_lost_member_change.py`. The simulator no longer exempts this restore.

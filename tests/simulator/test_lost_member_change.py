@@ -2,8 +2,7 @@
 
 import pytest
 
-from burstmesh.mesh.consensus.paxos import Accepted
-from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.mesh.consensus.paxos import Accepted, Chosen
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
 from tests.support.mesh_simulation import start_simulation
@@ -52,49 +51,59 @@ def test_mesh_resumes_without_trusting_a_disk(peer_count, kind):
     assert any(lose_the_only_logged_change(simulation, kind) for simulation in simulations)
 
 
-def restore_the_only_record_of_a_removal():
-    """Return the simulation, and the removed peer, which its lab has stopped."""
+def start_removal():
+    """The removed lab stops its peer when the leader proposes the removal."""
     simulation, peers = start_simulation(3)
-    world, checker = simulation.world, simulation.checker
-    restored, removed, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
-    contents, members_file = restored.disk.copy_contents(), restored.members_file
-
-    def cut_links_at_vote(message):
-        checker.check_sent_message(restored, message)
-        if isinstance(message, Accepted) and restored.node.consensus.state.accepted.record.members:
-            simulation.network.cuts["test"] = {(restored.name, p.name) for p in (removed, leader)}
+    follower, removed, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
 
     def stop_at_proposal(event_name):
         if event_name == "new_proposal" and leader.node.consensus.proposal.record.members:
             removed.stop()
+            leader.on_event = lambda event_name: None
 
-    restored.host.on_send, leader.on_event = cut_links_at_vote, stop_at_proposal
+    leader.on_event = stop_at_proposal
+    backup = follower.disk.copy_contents(), follower.members_file
     simulation.change_members("remove", removed.name)
-    assert world.run_until(lambda: removed.is_retired, 60)
-    assert leader.committed_step < checker.membership_step == restored.pinned_members_step
-    restored.stop(loses_power=True)
-    leader.stop()
+    return simulation, follower, removed, leader, backup
+
+
+def test_removal_is_not_logged_while_only_one_remaining_member_knows_that_it_is_chosen():
+    simulation, follower, removed, leader, _ = start_removal()
+
+    def cut_links(message):
+        simulation.checker.check_sent_message(follower, message)
+        if isinstance(message, Accepted) and not removed.node:
+            simulation.network.cuts["test"] = {(follower.name, leader.name)}
+
+    follower.host.on_send = cut_links
+    assert simulation.world.run_until(lambda: follower.node.consensus.state.chosen_change_step, 60)
+    assert not simulation.world.run_until(lambda: simulation.checker.membership_step, 30)
+    assert not leader.node.consensus.state.chosen_change_step
+    follower.stop()
     del simulation.network.cuts["test"]
-    checker.record_disk_damage(restored)
+    follower.start()
+    simulation.finish_run()
+
+
+@pytest.mark.parametrize("reboots_leader", [False, True])
+def test_remaining_members_resume_after_the_only_record_of_a_removal_is_lost(reboots_leader):
+    simulation, restored, removed, leader, (contents, members_file) = start_removal()
+    handle_message = leader.node.consensus.handle_message
+
+    def drop_report(sender, message):
+        if not (isinstance(message, Chosen) and sender == restored.name):
+            handle_message(sender, message)
+
+    leader.node.consensus.handle_message = drop_report
+    assert simulation.world.run_until(lambda: restored.pinned_members_step, 60)
+    assert leader.node.context.store.log.head.step < restored.pinned_members_step
+    leader.stop(loses_power=reboots_leader)
+    assert simulation.world.run_until(lambda: removed.is_retired, 60)
+    restored.stop(loses_power=True)
+    simulation.checker.record_disk_damage(restored)
     restored.disk.replace_contents(contents)
     restored.members_file = members_file
     restored.start()
-    leader.on_event = lambda event_name: None
     leader.start()
-    return simulation, removed
-
-
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="no remaining disk shows that the removal committed"
-)
-def test_remaining_members_resume_after_the_only_record_of_a_removal_is_lost():
-    simulation, _ = restore_the_only_record_of_a_removal()
     simulation.finish_run()
-
-
-def test_restart_of_the_removed_peer_recovers_the_lost_removal():
-    simulation, removed = restore_the_only_record_of_a_removal()
-    removed.is_retired = False
-    removed.start()
-    simulation.finish_run()
-    assert removed.is_retired
+    assert not removed.node

@@ -403,6 +403,7 @@ MeshMessage: TypeAlias = (
     | paxos.Promise
     | paxos.Accept
     | paxos.Accepted
+    | paxos.Chosen
     | paxos.Recover
     | paxos.RecoverReply
 )

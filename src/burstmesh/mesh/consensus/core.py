@@ -10,7 +10,8 @@ Invariants:
   follow from these, so a new leader computes them again, and a miscomputed record blocks nothing.
 - A promise covers all later steps, so a standing leader commits in one round.
 - A voter neither promises nor accepts until it has recovered.
-- A record that changes the members needs a majority of the new ones as well.
+- A record that changes the members needs a majority of the new ones as well. It is logged only once
+  such a majority has stored that it is chosen, since a vote alone does not show that to them.
 """
 
 from collections.abc import Iterable
@@ -25,6 +26,7 @@ from burstmesh.mesh.consensus.paxos import (
     Accept,
     Accepted,
     Ballot,
+    Chosen,
     ConsensusMessage,
     Incarnations,
     Prepare,
@@ -65,6 +67,7 @@ class Consensus:
         self._promises: dict[str, VoteState] = {}
         self._proposals: dict[int, Proposal] = {}
         self._votes: dict[int, dict[str, Accepted]] = {}
+        self._change_reports: dict[str, Chosen] = {}
         self._stored_hashes: set[bytes] = set()
         self._reproduced_hashes: set[bytes] = set()
 
@@ -146,6 +149,7 @@ class Consensus:
         )
         self.is_member = is_member and (self.state.is_recovered or not are_members_outdated)
         self.inherited = self.proposal = self.chosen = None
+        self._change_reports.clear()
         self._stored_hashes.clear()
         self._reproduced_hashes.clear()
         self._proposals.pop(committed_step, None)
@@ -211,6 +215,7 @@ class Consensus:
     def retransmit(self) -> None:
         """Repeat the current request to the members that have not answered it."""
         incarnations = self.state.incarnations
+        self._report_chosen_change()
         if self._recovery:
             request = self._recovery.build_request(self.state)
             self._queue_message([name for name in self.members if name != self.name], request)
@@ -275,6 +280,10 @@ class Consensus:
                 votes = self._votes.setdefault(message.step, {})
                 if sender not in votes or message.ballot >= votes[sender].ballot:
                     votes[sender] = message
+            case Chosen() if message.step == self.step:
+                self._change_reports[sender] = message
+                if state.chosen_change_step != self.step:
+                    self._store_chosen_change(message.record_hash)
             case Recover(nonce=nonce, incarnation=incarnation) if self.is_member:
                 departed_names = self._departures.departed_names
                 reply = RecoverReply(state.incarnations, nonce, incarnation, state, departed_names)
@@ -289,6 +298,8 @@ class Consensus:
         if self.ballot and not self.is_leader:
             self._count_promises()
         proposal = self._proposals.get(self.step)
+        for known in filter(None, (proposal, self.state.accepted) if self._change_reports else ()):
+            self._count_change_reports(known.record)
         if proposal is None:
             return
         if proposal != self.state.accepted and self._can_accept(proposal):
@@ -298,7 +309,32 @@ class Consensus:
         voters = self._list_voters(proposal)
         has_majority = len(voters) >= paxos.get_majority(len(self.members))
         if has_majority and paxos.has_new_majority(voters, self.members, proposal.record.members):
-            self.chosen = proposal.record
+            if proposal.record.members:
+                self._store_chosen_change(hash_record(proposal.record))
+            else:
+                self.chosen = proposal.record
+
+    def _store_chosen_change(self, record_hash: bytes) -> None:
+        state, step = self.state, self.step
+        if (state.chosen_change_step, state.chosen_change_hash) != (step, record_hash):
+            self.state = replace(state, chosen_change_hash=record_hash, chosen_change_step=step)
+            self._report_chosen_change()
+
+    def _report_chosen_change(self) -> None:
+        if (state := self.state).chosen_change_step == self.step:
+            report = Chosen(state.incarnations, self.step, state.chosen_change_hash)
+            self._queue_message(self.members, report)
+
+    def _count_change_reports(self, record: StepRecord) -> None:
+        record_hash = hash_record(record)
+        names = [
+            name
+            for name, report in self._change_reports.items()
+            if report.record_hash == record_hash
+            and not paxos.is_superseded(self.state, name, report.incarnations)
+        ]
+        if names and paxos.has_new_majority(names, self.members, record.members):
+            self.chosen = record
 
     def _can_accept(self, proposal: Proposal) -> bool:
         return (

@@ -45,7 +45,9 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     """The latest change of members that another peer has reported before this voter held it."""
     vote_only_members: tuple[str, ...] = ()
     """Those whose latest heartbeat said that they have no workers. No vote depends on this."""
-    # The stored votes of commit 123f9b9 have one more field, of type bytes, which is ignored.
+    chosen_change_hash: bytes = b""
+    chosen_change_step: int = 0
+    """Of the latest record for which this voter has sent `Chosen`. Step 0 voids the hash."""
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -66,6 +68,13 @@ class Accept(ConsensusMessage, frozen=True):
 
 class Accepted(ConsensusMessage, frozen=True):
     ballot: Ballot
+    step: int
+    record_hash: bytes
+
+
+class Chosen(ConsensusMessage, frozen=True):
+    """The sender's disk shows that this record, which changes the members, has been chosen."""
+
     step: int
     record_hash: bytes
 

@@ -295,9 +295,6 @@ class PeerFaultInjector(FaultInjector):
     def _restore_members(self, peer: SimulatedPeer, backup: MembersBackup | None) -> None:
         if not backup or backup.file == peer.members_file:
             return
-        if self._has_only_record_of_removal(peer):
-            self._world.record_event("manual_members_copy", peer.name)
-            return
         self._record_fault("members_rollback", (peer.name, backup.file.step))
         self._restored_names.add(peer.name)
         if backup.is_lone:
@@ -310,14 +307,6 @@ class PeerFaultInjector(FaultInjector):
             )
             peer.before_start = partial(self._copy_members_after_reboot, peer)
         peer.members_file = backup.file
-
-    def _has_only_record_of_removal(self, peer: SimulatedPeer) -> bool:
-        """Return whether only the members.toml of `peer` shows that a stopped lab was removed."""
-        checker, step = self._checker, self._checker.membership_step
-        previous_members = checker.find_members(max(0, step - 1))[1]
-        peers = [checker.peers[member.name] for member in checker.members]
-        informed_peers = [other for other in peers if other.pinned_members_step == step]
-        return len(peers) < len(previous_members) and informed_peers == [peer]
 
     def _replace_evidence(self, peer: SimulatedPeer, evidence: HostEvidence) -> None:
         """Incomplete `evidence` makes every host suspect, until `readmit --unlisted`."""
