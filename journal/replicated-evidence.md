@@ -21,6 +21,13 @@ None of the rejected ones was built.
 `peer/evidence_replica.py` merges the others' copy as a start merges the one in `/dev/shm`. The pool delivers nothing while a reachable
 member announces a newer copy. A lab without accusations has no entry, so it costs nothing. The other labs can read the accused hosts' names.
 
+## Readmissions
+
+A tester (a model) found that a merge applied the file's readmissions to the copy, but not the reverse. A backup from before a
+`readmit` thus excluded the host again. Applying them by name in both directions is unsafe: a restored peer can convict the host again
+before the copy arrives, even with an equal reason. So each accusation gets a random id too, and a readmission counts only if its
+side has every id of that host. Of two concurrent ones, the accusation wins.
+
 ## What no design can fix
 
 Take a lone member, or a mesh whose members are all restored. Compare two histories: in one the host was excluded after the backup, and in the other

@@ -60,7 +60,7 @@ def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
         assert "--unlisted" in capsys.readouterr().err
     assert path.read_bytes() == b"{"
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_evidence(directory, None).initial == HostEvidence(readmissions=ANY)
+    assert open_evidence(directory, None).initial == HostEvidence(readmissions=ANY, accusations=ANY)
     assert run_command("readmit", directory, "--unlisted") == 2
     exclusions = (Exclusion(Host("x"), "failed", frozenset([("x", "")])),)
     path.write_bytes(msgspec.json.encode(HostEvidence(exclusions=exclusions, is_incomplete=True)))

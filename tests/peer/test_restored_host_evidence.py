@@ -61,8 +61,15 @@ def test_other_members_return_an_exclusion_after_a_restore_and_a_reboot(tmp_path
     shutil.rmtree(find_digest_directory(peer.directory))
     with run_peers(peers, until_step=2):
         assert list(peer.get_status().pool["excluded_hosts"]) == ["faulty"]
+    backup = (peer.directory / EVIDENCE_FILE_NAME).read_bytes()
     run_cli("readmit", peer.directory, "faulty")
     with run_peers(peers, until_step=3):
+        assert not peer.get_status().pool["excluded_hosts"]
+        wait_until(lambda: "failed" not in str(load_ledger(other.directory).hosts))
+    (peer.directory / EVIDENCE_FILE_NAME).write_bytes(backup)
+    (peer.directory / LEDGER_FILE_NAME).unlink()
+    shutil.rmtree(find_digest_directory(peer.directory))
+    with run_peers(peers, until_step=4):
         assert not peer.get_status().pool["excluded_hosts"]
 
 

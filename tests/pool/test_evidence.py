@@ -12,7 +12,6 @@ from burstmesh.directory.host_evidence import (
     EVIDENCE_FILE_NAME,
     open_evidence,
     readmit_host,
-    readmit_unlisted_hosts,
 )
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
@@ -160,7 +159,7 @@ def test_after_damage_a_healthy_host_needs_one_audit_and_a_later_host_is_suspect
 
 def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted(tmp_path):
     (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
-    readmit_unlisted_hosts(tmp_path)
+    readmit_host(tmp_path, None)
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
     simulated.run_step()
     assert not simulated.counters["verification"]

@@ -10,9 +10,8 @@ from burstmesh.directory.host_evidence import (
     copy_latest_evidence,
     open_evidence,
     readmit_host,
-    readmit_unlisted_hosts,
 )
-from burstmesh.pool.evidence import Exclusion, Suspicion
+from burstmesh.pool.evidence import EvidenceLedger, Exclusion, Suspicion
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
@@ -72,7 +71,7 @@ def test_a_readmission_without_access_to_the_copy_takes_effect(files, is_restore
 
 def test_a_readmission_of_unlisted_hosts_without_access_to_the_copy_takes_effect(files):
     files.save_evidence(is_incomplete=True)
-    readmit_unlisted_hosts(files.directory)
+    readmit_host(files.directory, None)
     assert not files.open_storage().initial.is_incomplete
 
 
@@ -83,6 +82,26 @@ def test_a_restored_readmission_does_not_end_a_later_exclusion(files):
     files.exclude_hosts("first")
     files.restore_backup()
     assert files.list_excluded() == ["first"]
+
+
+def test_a_backup_from_before_a_readmission_does_not_exclude_the_host_again(files):
+    EvidenceLedger(None, files.open_storage(), list, list).add_exclusion(create_exclusion("first"))
+    files.create_backup()
+    readmit_host(files.directory, "first", files.copy_directory)
+    files.restore_backup()
+    assert not files.list_excluded()
+
+
+def test_a_late_copy_of_a_readmission_does_not_end_a_new_equal_exclusion():
+    original, restored = (EvidenceLedger(None, None, list, list) for _ in range(2))
+    for ledger in (original, restored):
+        ledger.add_exclusion(create_exclusion("first"))
+    original.readmit_host("first")
+    restored.merge_copy(original.evidence)
+    assert restored.evidence.exclusions
+    restored.readmit_host("first")
+    restored.merge_copy(original.evidence)
+    assert not restored.evidence.exclusions
 
 
 def test_a_readmission_keeps_the_copy_of_other_exclusions(files):

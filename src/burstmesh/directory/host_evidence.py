@@ -69,10 +69,6 @@ def readmit_host(
             _save_evidence(copy_directory, evidence)
 
 
-def readmit_unlisted_hosts(directory: Path, copy_directory: Path | None = None) -> None:
-    readmit_host(directory, None, copy_directory)
-
-
 def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
     """Give `target` the evidence with which the peer of `source` would start."""
     if (evidence := _load_latest_evidence(source, copy_directory)) != HostEvidence():
@@ -114,7 +110,7 @@ def _load_evidence(directory: Path) -> HostEvidence:
         logger.error(
             "%s is damaged (%s); every host is suspect until an audit confirms it", path, error
         )
-        return HostEvidence(is_incomplete=True)
+        return HostEvidence.create_incomplete()
 
 
 def _save_evidence(directory: Path, evidence: HostEvidence) -> None:

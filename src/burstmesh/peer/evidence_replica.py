@@ -46,4 +46,4 @@ def _decode_evidence(content: bytes) -> HostEvidence:
     try:
         return msgspec.json.decode(content, type=HostEvidence)
     except (msgspec.DecodeError, ValueError):
-        return HostEvidence(is_incomplete=True)
+        return HostEvidence.create_incomplete()

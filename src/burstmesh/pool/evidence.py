@@ -2,7 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Collection, Iterable
-from functools import partial
+from functools import partial, reduce
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from burstmesh.transfer.messages import Host, Registration
 
 INCOMPLETE_REASON = "may have been listed in an unreadable hosts.json"
 _UNLISTED_HOSTS = ""
+_MAX_ACCUSATION_COUNT = 1000
 
 
 class Exclusion(msgspec.Struct, frozen=True):
@@ -43,7 +44,9 @@ def _may_apply(record: Exclusion | Suspicion, host: Host) -> bool:
     return host.name in names or is_same_domain(record.host, host)
 
 
-class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class HostEvidence(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     version: Literal[1] = 1
     exclusions: tuple[Exclusion, ...] = ()
     suspicions: tuple[Suspicion, ...] = ()
@@ -58,6 +61,8 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The number of times that a peer has saved the evidence, when it was loaded."""
     readmissions: dict[str, str] = {}
     """The host name of each `readmit` by a random id. The name is empty for `--unlisted`."""
+    accusations: dict[str, str] = {}
+    """The same for the latest accusations. They show which readmissions a copy has made since."""
     inactive_suspicions: tuple[Suspicion, ...] = ()
     confirmed_domains: tuple[str, ...] = ()
     failure_domains: tuple[str, ...] = ()
@@ -72,16 +77,26 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         """Return the evidence without the fields that change in a healthy pool."""
         return replace(self, audited_steps={}, revision=0)
 
+    @classmethod
+    def create_incomplete(cls) -> "HostEvidence":
+        """Return the replacement of evidence that is unreadable."""
+        return cls(is_incomplete=True).record_accusations([_UNLISTED_HOSTS])
+
+    def record_accusations(self, names: Iterable[str]) -> "HostEvidence":
+        items = [*self.accusations.items(), *((uuid.uuid4().hex, name) for name in names)]
+        return replace(self, accusations=dict(items[-_MAX_ACCUSATION_COUNT:]))
+
     def merge_copy(self, copy: "HostEvidence") -> "HostEvidence":
-        """Add the accusations of `copy` that no later readmission has ended."""
-        copy = copy.apply_readmissions(self.readmissions)
+        """Return the accusations of both that no later readmission has ended."""
+        own, other = self._apply_readmissions(copy), copy._apply_readmissions(self)
         return replace(
             self,
-            exclusions=tuple(dict.fromkeys([*self.exclusions, *copy.exclusions])),
-            suspicions=tuple(dict.fromkeys([*self.suspicions, *copy.suspicions])),
-            is_incomplete=self.is_incomplete or copy.is_incomplete,
+            exclusions=tuple(dict.fromkeys([*own.exclusions, *other.exclusions])),
+            suspicions=tuple(dict.fromkeys([*own.suspicions, *other.suspicions])),
+            is_incomplete=own.is_incomplete or other.is_incomplete,
             revision=max(self.revision, copy.revision),
-            readmissions=copy.readmissions,
+            accusations=copy.accusations | self.accusations,
+            readmissions=copy.readmissions | self.readmissions,
         )
 
     def list_new_hosts(self, earlier: "HostEvidence") -> list[Host]:
@@ -100,19 +115,19 @@ class HostEvidence(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 problem = "is not listed, and --unlisted readmits all such hosts"
             listed = ", ".join(sorted(names)) or "no such host"
             raise InputError(f"hosts.json: host {name!r} {problem}; it lists {listed}")
-        return self.apply_readmissions({uuid.uuid4().hex: name or _UNLISTED_HOSTS})
+        name = name or _UNLISTED_HOSTS
+        readmissions = self.readmissions | {uuid.uuid4().hex: name}
+        return replace(self._remove_host(name), readmissions=readmissions)
 
-    def apply_readmissions(self, readmissions: dict[str, str]) -> "HostEvidence":
-        """Apply those of `readmissions` that this evidence does not record yet."""
-        evidence = self
-        for name in (name for key, name in readmissions.items() if key not in self.readmissions):
-            if name == _UNLISTED_HOSTS:
-                evidence = replace(evidence, is_incomplete=False)
-            else:
-                evidence = evidence.remove_host(name)
-        return replace(evidence, readmissions=self.readmissions | readmissions)
+    def _apply_readmissions(self, other: "HostEvidence") -> "HostEvidence":
+        """Apply those that only `other` records, unless it lacks an accusation of that host."""
+        names = {name for key, name in other.readmissions.items() if key not in self.readmissions}
+        names -= {name for key, name in self.accusations.items() if key not in other.accusations}
+        return reduce(HostEvidence._remove_host, names, self)
 
-    def remove_host(self, name: str) -> "HostEvidence":
+    def _remove_host(self, name: str) -> "HostEvidence":
+        if name == _UNLISTED_HOSTS:
+            return replace(self, is_incomplete=False)
         return replace(
             self,
             exclusions=tuple(e for e in self.exclusions if e.host.name != name),
@@ -199,6 +214,7 @@ class EvidenceLedger:
 
     def add_exclusion(self, exclusion: Exclusion) -> None:
         self._confirmed_machine_ids.clear()
+        self.evidence = self.evidence.record_accusations([exclusion.host.name])
         self.update_evidence(
             exclusions=(*self.evidence.exclusions, exclusion),
             suspicions=self._list_other_suspicions(exclusion.host),
@@ -207,6 +223,7 @@ class EvidenceLedger:
 
     def add_suspicions(self, suspicions: Collection[Suspicion]) -> None:
         self._confirmed_machine_ids.clear()
+        self.evidence = self.evidence.record_accusations(s.host.name for s in suspicions)
         merged = dict.fromkeys([*self.evidence.suspicions, *suspicions])
         self.update_evidence(suspicions=tuple(merged))
         self._on_accusation([suspicion.host for suspicion in suspicions])

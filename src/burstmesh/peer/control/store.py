@@ -32,7 +32,4 @@ class DecisionStore:
 
     def readmit_host(self, host_name: str | None) -> None:
         copy_directory = find_digest_directory(self.directory)
-        if host_name is None:
-            host_evidence.readmit_unlisted_hosts(self.directory, copy_directory)
-        else:
-            host_evidence.readmit_host(self.directory, host_name, copy_directory)
+        host_evidence.readmit_host(self.directory, host_name, copy_directory)
