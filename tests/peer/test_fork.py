@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from burstmesh.config.peer import StorageConfig
-from burstmesh.directory.divergence_report import find_healthy_step
+from burstmesh.directory.divergence_report import find_healthy_step, format_fork_advice
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
@@ -115,6 +115,18 @@ def test_advice_for_a_delayed_run_excludes_the_faulty_update(tmp_path, faulty_st
     assert "step 16 is the last kept one" in message
     assert int(re.search(r"step (\d+) last looked healthy", message)[1]) < faulty_step
     assert max(map(float, re.findall(r"learning_rate = ([\d.e-]+)\s", message))) < 1
+
+
+def test_advice_compares_only_losses_of_the_latest_context_length(tmp_path, monkeypatch):
+    amendments = [{"from_step": 12, "model": {"context_length": 8}}]
+    run = create_run(
+        tmp_path, steps=20, model={"family": "llama", "layers": 1}, amendments=amendments
+    )
+    run_reference(run, tmp_path / "first", 1)
+    losses = [3.0] * 11 + [4.0] * 7 + [80.0] * 2
+    steps = [SimpleNamespace(step=step, loss=loss) for step, loss in enumerate(losses, 1)]
+    monkeypatch.setattr("burstmesh.directory.divergence_report.read_steps", lambda path: steps)
+    assert "step 18 last looked healthy, and step 16" in format_fork_advice(tmp_path / "first")
 
 
 @pytest.mark.parametrize(

@@ -78,9 +78,9 @@ def format_fork_advice(
         committed = read_committed_amendments(path).amendments
         amendments = relocate_streams(committed, read_stream_locations(path))
     run = replace(stored.identity.run, amendments=amendments)
-    # The losses of different mixtures are not comparable.
-    mixture_steps = (a.from_step for a in amendments if a.data and a.from_step <= last_step)
-    first_step = max(mixture_steps, default=1)
+    # The losses of different mixtures or context lengths are not comparable.
+    change_steps = (a.from_step for a in amendments if a.data or a.model)
+    first_step = max((s for s in change_steps if s <= last_step), default=1)
     healthy_step = find_healthy_step(run, [entry for entry in steps if entry.step >= first_step])
     healthy_step = max(healthy_step, run.get_version_step(first_step))
     own_steps = stored.list_kept_steps() if healthy_step else []
