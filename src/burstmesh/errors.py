@@ -21,6 +21,10 @@ class InvariantError(Exception):
     """An internal invariant is broken. The process stops instead of risking a wrong result."""
 
 
+class MiscomputationError(InvariantError):
+    """This machine has not reproduced a committed step. Commands exit with status 1."""
+
+
 def check_invariant(condition: object, message: str) -> None:
     """Raise InvariantError unless `condition` is true. Unlike `assert`, `python -O` keeps it."""
     if not condition:

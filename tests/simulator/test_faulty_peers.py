@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from contextlib import nullcontext
 from dataclasses import replace
 from itertools import product
 
@@ -11,8 +12,10 @@ from msgspec import structs
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import BatchConfig
+from burstmesh.errors import MiscomputationError
 from burstmesh.mesh.messages import Fetch, FetchReply, ItemKey
 from burstmesh.mesh.replication.fetch_server import MAX_PENDING_REQUESTS
+from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -434,3 +437,25 @@ def test_bit_that_flips_as_the_last_step_commits_is_found(snapshot_interval_step
     run_at_event(peer, "commit", flip_sign_bit)
     simulation.finish_run()
     assert_only_faulty_peer(simulation, peer)
+
+
+@pytest.mark.parametrize("failure_count", [MAX_RESTORE_COUNT - 1, MAX_RESTORE_COUNT])
+def test_peer_exits_only_after_repeated_wrong_replays(failure_count):
+    simulation = start_simulation(1)
+    peer, _ = select_peer(simulation, True)
+    snapshots, failed_steps = peer.node.context.store.snapshots, []
+    load_snapshot = snapshots.load
+
+    def load_and_corrupt(header, state):
+        is_loaded = load_snapshot(header, state)
+        if len(failed_steps) < failure_count:
+            failed_steps.append(header.step)
+            state.get_arrays(state.layout.chunks[0])[0][0] += 1
+        return is_loaded
+
+    snapshots.load = load_and_corrupt
+    flip_at_event(simulation, peer, "gradient", "gather")
+    is_fatal = failure_count == MAX_RESTORE_COUNT
+    with pytest.raises(MiscomputationError) if is_fatal else nullcontext():
+        simulation.finish_run()
+    assert len(failed_steps) == failure_count

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from burstmesh.cli import commands
-from burstmesh.errors import InputError
+from burstmesh.errors import InputError, MiscomputationError
 
 
 def print_version(is_requested: bool) -> None:
@@ -58,6 +58,8 @@ def main() -> None:
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)
+    except MiscomputationError as error:
+        sys.exit(f"error: {error}; test this machine's memory and CPU, or use another machine")
     except ModuleNotFoundError as error:
         if importlib.util.find_spec("pyarrow"):  # Every full installation has it.
             raise

@@ -7,7 +7,7 @@ import msgspec
 
 from burstmesh.config.amendments import find_past_change
 from burstmesh.config.run import RunConfig
-from burstmesh.errors import InputError, check_invariant
+from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.memory import allocate_state_array
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
@@ -180,8 +180,8 @@ class Store:
 
         head = start.head if start else ChainHead.from_fingerprint(self.fingerprint)
         if state_record:
-            is_equal = compute_header(state).checksum == state_record.checksum
-            check_invariant(is_equal, f"the replay of step {state.step} gives another checksum")
+            if compute_header(state).checksum != state_record.checksum:
+                raise MiscomputationError(f"the replay of step {state.step} gives another checksum")
             head = ChainHead.from_record(state_record)
         return RestoredState(state, head, snapshot_step)
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from burstmesh.errors import check_invariant
+from burstmesh.errors import MiscomputationError
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
@@ -14,7 +14,7 @@ from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.recomputation import rebuild_record
-from burstmesh.mesh.replication.replica import Replica
+from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT, Replica
 from burstmesh.mesh.step import MeshStep
 from burstmesh.runtime import Runtime
 from burstmesh.storage.log import RecordLog
@@ -28,8 +28,6 @@ BACKLOG_FETCH_DELAY_S = 5.0
 
 A needless reply then takes the bandwidth with which the peer would catch up.
 """
-MAX_RESTORE_COUNT = 8
-"""A peer that miscomputes one committed step after this many restores stops."""
 
 logger = logging.getLogger(__name__)
 
@@ -198,7 +196,8 @@ class StepDecision:
         elif is_chosen:
             message = f"a majority has committed another result for step {record.step}"
             self._restore_count += 1
-            check_invariant(self._restore_count <= MAX_RESTORE_COUNT, message)
+            if self._restore_count > MAX_RESTORE_COUNT:
+                raise MiscomputationError(message)
             self._replica.report_fault(message)
         elif not self._is_disputed(computed):
             self._dispute_result(computed)

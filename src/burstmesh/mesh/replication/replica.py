@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_past_change, get_settings_id
 from burstmesh.config.run import Amendments
-from burstmesh.errors import check_invariant
+from burstmesh.errors import MiscomputationError, check_invariant
 from burstmesh.mesh import pipeline
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.evaluation import Evaluator
@@ -41,6 +41,8 @@ from burstmesh.training.versions import WeightVersion
 
 GRADIENT_SAMPLE_COUNT = 5
 RECENT_RECORD_COUNT = 32
+MAX_RESTORE_COUNT = 8
+"""A peer that miscomputes one committed step after this many restores stops."""
 
 logger = logging.getLogger(__name__)
 
@@ -328,7 +330,7 @@ class Replica:
         self._candidate, self._publication, self._chunks, self._is_applying = None, None, {}, False
         self._listener.handle_fault()
 
-    def restore_state(self) -> None:
+    def restore_state(self, attempt_count: int = 1) -> None:
         """Read the state and the next step's chunks from disk, unless the state is in use.
 
         A corrupt disk gives an earlier step, from which the peer then catches up.
@@ -358,8 +360,16 @@ class Replica:
             self._runtime.record_event("restore", self.step)
             self._listener.handle_restore()
 
+        def repeat_restore(error: Exception) -> None:
+            if not isinstance(error, MiscomputationError) or attempt_count >= MAX_RESTORE_COUNT:
+                raise error
+            logger.error("this machine is faulty: %s; restoring the state again", str(error))
+            error.__traceback__ = None  # Its frames hold the miscomputed state.
+            self._is_changing = False
+            self.restore_state(attempt_count + 1)
+
         # The snapshot queue also prunes, so no file disappears while it is read.
-        read = partial(self._runtime.submit, "snapshot", read_state, finish_restore)
+        read = partial(self._runtime.submit, "snapshot", read_state, finish_restore, repeat_restore)
         self._verified.close(partial(self._disk.submit, self._store.gradients.reopen_files, read))
 
     def _write_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
