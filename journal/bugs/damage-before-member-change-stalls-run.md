@@ -13,7 +13,9 @@
 - **Rejected:** letting the earlier members vote again. A restored backup looks the same, and would commit other steps.
   Also rejected: logging a recomputed record before any hash confirms it, since a faulty worker could then change history.
 - **Still open:** two adjacent corrupt records in that time, since nothing names the first one's hash.
-  `test_adjacent_corrupt_records_before_a_member_change_whose_snapshot_is_interrupted` is expected to fail.
+  A lone member now writes two logs and cannot grow, so this needs an earlier release's log, and a new member that never caught up.
+  A fix is possible, and was not built: apply several unconfirmed steps to a second state, until a later record's parent hash confirms them.
+  `test_adjacent_records_without_a_copy_before_an_earlier_releases_growth` is expected to fail.
 - **Cost:** one snapshot for each change. The recomputation needs workers. A peer that is catching up across such a change
   and loses all neighbours also starts it.
 - **Test:** `test_damage_before_a_change_to_or_from_a_lone_member_costs_no_step`,

@@ -25,3 +25,5 @@ Now no wrong sum leaves these pools after the first mismatch.
 | Every party of an undecided audit is an opponent | Built first. A host that had only resumed from the faulty one's boundary then shielded it |
 
 Two results are evidence, not proof: a fault of the peer's machine that shows on one shard and not on the next gets a healthy host excluded.
+So does a faulty verifier beside one remote host. Two parties give the same evidence whichever is wrong, so the pool stops using both, and
+`readmit` ends that. It costs that lab's time, and no result.

@@ -126,7 +126,8 @@ def test_advice_compares_only_losses_of_the_latest_context_length(tmp_path, monk
     losses = [3.0] * 11 + [4.0] * 7 + [80.0] * 2
     steps = [SimpleNamespace(step=step, loss=loss) for step, loss in enumerate(losses, 1)]
     monkeypatch.setattr("burstmesh.directory.divergence_report.read_steps", lambda path: steps)
-    assert "step 18 last looked healthy, and step 16" in format_fork_advice(tmp_path / "first")
+    advice = format_fork_advice(tmp_path / "first", amendments=run.amendments)
+    assert "step 18 last looked healthy, and step 16" in advice
 
 
 @pytest.mark.parametrize(

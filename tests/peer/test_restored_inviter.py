@@ -1,26 +1,45 @@
-"""An inviter that is restored from a backup made before all founders had joined."""
+"""Used and withdrawn tokens, after restores and reboots of their inviter."""
 
 import shutil
-import subprocess
 
-import pytest
-
-from tests.peer.test_joining import invite_lab, join_lab
+from burstmesh.directory.approval_files import load_member_approval
+from burstmesh.directory.invitations import load_invitations
+from burstmesh.peer.token_markers import remove_marker
+from tests.peer.test_joining import check_refusal, invite_lab, join_lab
 from tests.support.deployment import reserve_address
 from tests.support.running_peers import kill_peer
-from tests.support.runs import CLI_COMMAND
+from tests.support.runs import run_cli
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the backup lacks its use")
-def test_used_token_admits_no_other_key(deployment, tmp_path):
+def test_backup_revives_no_used_or_withdrawn_token(deployment, tmp_path):
     deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
-    token, _ = (invite_lab(deployment, "a", name) for name in "bc")
+    used, withdrawn, unused = (invite_lab(deployment, "a", name) for name in "bcd")
     backup = shutil.copytree(deployment.directory / "a", tmp_path / "backup")
     inviter = deployment.start_peer("a", worker_count=0)
-    join_lab(deployment, token, "b")
+    join_lab(deployment, used, "b")
+    run_cli("invite", inviter.directory, "c", "--withdraw")
     kill_peer(inviter)
     shutil.rmtree(inviter.directory)
     backup.rename(inviter.directory)
     inviter.start()
-    with pytest.raises(subprocess.CalledProcessError):
-        subprocess.run([*CLI_COMMAND, "join", token, "--dir", tmp_path / "other"], check=True)
+    for token in (used, withdrawn):
+        check_refusal(deployment, token, "suspended")
+    assert "tokens of b, c are suspended" in run_cli("doctor", deployment.directory / "b").stdout
+
+    remove_marker(load_invitations(inviter.directory)["d"])  # A reboot removes it.
+    check_refusal(deployment, unused, "--resume")
+    run_cli("invite", inviter.directory, "d", "--resume")
+    join_lab(deployment, unused, "d")
+    check_refusal(deployment, used, "suspended")
+
+
+def test_approval_of_a_guest_ends_with_its_invitation(deployment):
+    deployment.run_init(f"--peer=a={reserve_address()}", "--peer=b")
+    inviter, _ = (deployment.start_peer(name, worker_count=0) for name in "ab")
+    for directory_name in ("first", "second"):
+        join_lab(deployment, invite_lab(deployment, "a", "c"), directory_name)
+    guest = load_invitations(inviter.directory)["c"].redemption.member
+    approval = load_member_approval(inviter.directory)
+    assert guest in approval.members and not approval.is_withdrawn
+    assert "Withdrew the approval" in run_cli("invite", inviter.directory, "c", "--withdraw").stdout
+    assert load_member_approval(inviter.directory).is_withdrawn

@@ -63,6 +63,12 @@ class StandaloneRelay:
             self._adopt_members(self._member_list)  # A read-only directory fails now.
             self._pin_members()
             logger.info("the relay listens on port %d", port)
+            if len(members := self._member_list.members) == 1:
+                logger.warning(
+                    "the relay admits only %s until that peer reports the other members; if it is "
+                    "down, copy a member's %s to %s, and start the relay again",
+                    *(members[0].name, MEMBERS_FILE_NAME, self._members_path.parent),
+                )
             await runtime.wait_for_failure()
         finally:
             self._transport.close()

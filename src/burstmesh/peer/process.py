@@ -269,7 +269,7 @@ class Peer:
                 self._raise_format_version()
                 while True:
                     decisions.report_lapse(self._own_member)
-                    self._reload_revocations()
+                    self._reload_decisions()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
                     fields = (pool.context.run, node.replica.head.step, pool.context.plan)

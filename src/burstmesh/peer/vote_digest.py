@@ -34,9 +34,19 @@ _COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
 logger = logging.getLogger(__name__)
 
 
+def get_user_directory() -> Path:
+    return Path(f"/dev/shm/burstmesh-{os.getuid()}")
+
+
+def create_private_directory(path: Path) -> None:
+    path.mkdir(mode=0o700, exist_ok=True)
+    if path.lstat().st_uid != os.getuid():
+        raise PermissionError(f"{path} belongs to another user")
+
+
 def get_vote_digest_path(peer_directory: Path) -> Path:
     path_hash = hash_bytes(os.fsencode(peer_directory.resolve())).hex()[:32]
-    return Path(f"/dev/shm/burstmesh-{os.getuid()}", path_hash)
+    return get_user_directory() / path_hash
 
 
 def find_digest_directory(peer_directory: Path) -> Path | None:
@@ -49,9 +59,7 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
 
 
 def create_digest_directory(path: Path, peer_directory: Path) -> Path:
-    path.parent.mkdir(mode=0o700, exist_ok=True)
-    if path.parent.lstat().st_uid != os.getuid():
-        raise PermissionError(f"{path.parent} belongs to another user")
+    create_private_directory(path.parent)
     path.mkdir(exist_ok=True)
     with contextlib.suppress(FileExistsError):
         (path / OWNER_LINK_NAME).symlink_to(peer_directory)

@@ -10,10 +10,14 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import MAX_LIST_BYTES
-from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.approvals import ApprovalSet, MemberApproval
 from burstmesh.config.members import check_members, check_new_members
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.approval_files import JOINED_DIGEST_FILE_NAME
+from burstmesh.directory.approval_files import (
+    JOINED_DIGEST_FILE_NAME,
+    create_decision,
+    load_own_member,
+)
 from burstmesh.directory.invitations import (
     INVITATIONS_FILE_NAME,
     Invitation,
@@ -23,6 +27,7 @@ from burstmesh.directory.invitations import (
     list_joined_founders,
     load_invitations,
 )
+from burstmesh.directory.members import read_membership
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
@@ -30,6 +35,7 @@ from burstmesh.net import revocation_file
 from burstmesh.net.credential import Credential
 from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.peer.control.store import DecisionStore
+from burstmesh.peer.token_markers import create_marker, is_suspended, remove_marker
 from burstmesh.version import get_version
 
 SOCKET_NAME = "control.sock"
@@ -134,10 +140,11 @@ class ReadmitHost(Request, frozen=True):
 class SaveInvitation(Request, frozen=True):
     name: str
     invitation: Invitation | None
-    """None withdraws it."""
+    """None withdraws it. Either way, this lab's approval of the previous token's key ends."""
 
     def apply_to(self, store: DecisionStore) -> None:
         invitations = load_invitations(store.directory)
+        previous = invitations.get(self.name)
         if not self.invitation:
             if not invitations.pop(self.name, None):
                 raise InputError(f"{store.directory} has no invitation for {self.name!r}")
@@ -147,7 +154,28 @@ class SaveInvitation(Request, frozen=True):
             raise InputError(
                 f"{MAX_GUEST_COUNT} invitations are the most; remove one with `invite --withdraw`"
             )
+        if previous:
+            remove_marker(previous)
+        if self.invitation:
+            create_marker(self.invitation)
+        if approval := find_guest_approval(store, self.name):
+            withdrawal = replace(approval, is_withdrawn=True)
+            store.add_approvals(create_decision(store.directory, withdrawal))
         store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
+
+
+class ResumeInvitations(Request, frozen=True):
+    name: str | None
+    """None resumes all."""
+
+    def apply_to(self, store: DecisionStore) -> None:
+        items = load_invitations(store.directory).items()
+        suspended = [i for name, i in items if self.name in (name, None) and is_suspended(i)]
+        if not suspended:
+            suffix = f" for {self.name!r}" if self.name else ""
+            raise InputError(f"{store.directory} has no suspended token{suffix}")
+        for invitation in suspended:
+            create_marker(invitation)
 
 
 class RedeemInvitation(Request, frozen=True):
@@ -187,8 +215,22 @@ AnyRequest: TypeAlias = (
     | RevokeCredentials
     | ReadmitHost
     | SaveInvitation
+    | ResumeInvitations
     | RedeemInvitation
 )
+
+
+def find_guest_approval(store: DecisionStore, name: str) -> MemberApproval | None:
+    """Return this lab's outstanding approval that adds the key which used the token for `name`."""
+    invitation = load_invitations(store.directory).get(name)
+    member = invitation and invitation.redemption and invitation.redemption.member
+    approval = store.get_approvals().get_decisions(load_own_member(store.directory))[1]
+    if not approval or member not in approval.members:
+        return None
+    step, members = read_membership(store.directory)
+    return (
+        approval if approval.is_outstanding(step) and all(m.name != name for m in members) else None
+    )
 
 
 def encode_line(message: Request | Reply) -> bytes:

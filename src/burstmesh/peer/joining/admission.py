@@ -42,6 +42,13 @@ from burstmesh.peer.control.client import submit_request
 from burstmesh.peer.control.requests import RedeemInvitation, SaveInvitation
 from burstmesh.peer.joining.messages import JoinRequest, Offer
 from burstmesh.peer.joining.run_files import collect_run_files
+from burstmesh.peer.token_markers import is_suspended, remove_marker
+
+_SUSPENSION_ADVICE = (
+    "suspended, since the inviter has rebooted, moved or been restored; unless one was used or "
+    "withdrawn before a restore, the inviter runs `burstmesh invite PEER_DIR --resume` on its "
+    "peer's host"
+)
 
 
 def issue_token(peer_directory: Path, name: str, lifetime_s: float) -> Token:
@@ -94,6 +101,10 @@ def admit_guest(
     invitation.check_redemption(redemption := Redemption(member=member, proof_digest=proof_digest))
     if is_removed_member(peer_directory, member.certificate):
         raise InputError(f"the members have removed this key of {member.name}; join with a new one")
+    if is_suspended(invitation):
+        if request.needs_run:
+            raise InputError(f"unused tokens are {_SUSPENSION_ADVICE}")
+        return Offer(True, None, (member,), 0, describe_founding(peer_directory), None), []
     run = None
     if request.needs_run or not invitation.is_for_founder:
         if invitation.is_expired:
@@ -102,6 +113,7 @@ def admit_guest(
         run.file_names = [name for name in run.file_names if name not in request.present_names]
     if not invitation.redemption:
         _redeem_invitation(peer_directory, invitation, redemption)
+    remove_marker(invitation)
     members_path, founders_text = peer_directory / MEMBERS_FILE_NAME, None
     membership_step = load_membership_step(members_path)
     if accepts_founders(peer_directory):
@@ -120,6 +132,11 @@ def admit_guest(
 def describe_founding(peer_directory: Path) -> str:
     if not (invitations := load_invitations(peer_directory)):
         return "The run starts once another founder has joined; run `burstmesh invite` for each."
+    if names := sorted(name for name, item in invitations.items() if is_suspended(item)):
+        return (
+            f"The tokens of {', '.join(names)} are {_SUSPENSION_ADVICE}. If the run has started, "
+            "the inviter instead needs a member's founders.toml and members.toml."
+        )
     missing_names = [
         name + " (its token has expired)" * invitation.is_expired
         for name, invitation in sorted(invitations.items())

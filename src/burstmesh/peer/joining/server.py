@@ -6,7 +6,7 @@ import logging
 from collections import Counter
 from pathlib import Path
 
-from burstmesh.directory.invitations import load_invitations
+from burstmesh.directory.invitations import Invitation, load_invitations
 from burstmesh.errors import InputError, ProtocolError
 from burstmesh.net.connection import TlsConnection
 from burstmesh.net.handshake import HANDSHAKE, Refusal, Welcome
@@ -20,6 +20,7 @@ from burstmesh.peer.joining.messages import (
     FilePiece,
     Offer,
 )
+from burstmesh.peer.token_markers import create_marker, get_directory_inode, is_suspended
 
 MAX_SESSIONS_PER_GUEST = 8
 
@@ -32,6 +33,8 @@ class GuestServer:
         self._relay_server, self._relays = network.relay_server, network.relays
         self._sessions: dict[asyncio.Task[None], str] = {}
         self._logged_error = ""
+        self._marked_invitations: set[Invitation] = set()
+        self._marker_inode: int | None = None
         self._downloads: set[asyncio.Task[None] | None] = set()
         network.relay_server.on_own_guest = self._start_session
 
@@ -43,6 +46,13 @@ class GuestServer:
         """Used and expired ones stay pinned, so that their holders are told the cause."""
         try:
             invitations = load_invitations(self._directory).values()
+            if get_directory_inode() != self._marker_inode:  # systemd deletes them at a logout.
+                for invitation in self._marked_invitations.intersection(invitations):
+                    create_marker(invitation)
+            self._marker_inode = get_directory_inode()
+            unused = {item for item in invitations if not item.redemption}
+            self._marked_invitations &= unused
+            self._marked_invitations.update(item for item in unused if not is_suspended(item))
             certificates = tuple(invitation.guest_certificate for invitation in invitations)
             self._relay_server.set_guests(None, certificates)
             self._relays.set_guests(certificates)
