@@ -127,7 +127,7 @@ def test_advice_compares_only_losses_of_the_latest_context_length(tmp_path, monk
     steps = [SimpleNamespace(step=step, loss=loss) for step, loss in enumerate(losses, 1)]
     monkeypatch.setattr("burstmesh.directory.divergence_report.read_steps", lambda path: steps)
     advice = format_fork_advice(tmp_path / "first", amendments=run.amendments)
-    assert "step 18 last looked healthy, and step 16" in advice
+    assert "step 17 last looked healthy, and step 16" in advice  # Step 18 used its weights.
 
 
 @pytest.mark.parametrize(
