@@ -19,7 +19,7 @@ def test_a_host_keeps_its_fetched_weights_if_each_aggregator_dies_during_the_tra
         return max(len(worker.report.held_weights) for worker in pool.manager.ready)
 
     def get_aggregator():
-        (aggregator,) = pool.topology.aggregators.values()
+        (aggregator,) = pool.step.topology.aggregators.values()
         return aggregator
 
     simulated.start_step()

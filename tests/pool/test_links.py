@@ -114,7 +114,7 @@ def test_isolated_machines_cost_only_their_own_traffic(isolated_count, cut_s):
         assert duration_s < 1.1 * fault_free_s
         assert byte_counts[0] < (1.1 + isolated_count) * weight_bytes
         assert byte_counts[1] < (1.1 + isolated_count) * sum_bytes
-    assert len(simulated.pool.topology.reachability.isolated) == isolated_count
+    assert len(simulated.pool.step.topology.reachability.isolated) == isolated_count
 
 
 def test_no_role_in_a_healthy_pool_waits_for_a_probe():
@@ -194,7 +194,7 @@ def test_a_worker_that_answers_probes_but_moves_no_weights_is_bypassed(ignored_t
     simulated.wait_until(simulated.get_computing_workers)
     record = list(simulated.pool.step.scheduler.running)[-1]
     if ignored_type is WeightRequest:
-        record = simulated.pool.relays.find_source(record, 0)
+        record = simulated.pool.step.relays.find_source(record, 0)
     session = simulated.get_worker(record).session
     handle_message = session.handle_message
 

@@ -91,7 +91,7 @@ def test_a_retry_never_looks_shorter_than_the_rest_of_a_running_part():
 
 
 def get_relayed_stripes(simulated):
-    specs = {w: simulated.pool.relays.build_spec(w) for w in simulated.pool.manager.ready}
+    specs = {w: simulated.pool.step.relays.build_spec(w) for w in simulated.pool.manager.ready}
     return {w: spec.relayed_stripe for w, spec in specs.items() if spec.relayed_stripe is not None}
 
 
@@ -99,7 +99,7 @@ def test_a_lost_root_relay_is_succeeded_from_its_stripe_and_not_by_a_new_worker(
     simulated = create_warm_pool(12, workers=22)
     simulated.start_step()
     simulated.advance_time(0.1)
-    stripes, find_source = get_relayed_stripes(simulated), simulated.pool.relays.find_source
+    stripes, find_source = get_relayed_stripes(simulated), simulated.pool.step.relays.find_source
     (root,) = (worker for worker in stripes if find_source(worker, 0) is None)
     simulated.get_worker(root).stop("killed")
     simulated.wait_until(lambda: simulated.pool.manager.ready.keys() - stripes.keys())

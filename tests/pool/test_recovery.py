@@ -9,7 +9,7 @@ HOSTS = {"workers_per_machine": 4, "has_host_aggregators": True}
 
 def list_unreachable(simulated):
     pool = simulated.pool
-    return [worker for worker in pool.manager.ready if not pool.topology.is_listening(worker)]
+    return [worker for worker in pool.manager.ready if not pool.step.topology.is_listening(worker)]
 
 
 @pytest.mark.parametrize(("machine_count", "replaces_workers"), [(1, False), (4, False), (1, True)])

@@ -29,7 +29,7 @@ def test_the_only_remote_host_is_left_out_for_its_slow_link():
     (machine,) = simulated.launcher.machines
     fault_free_s = [simulated.run_step() for _ in range(4)][-1]
     pool = simulated.pool
-    assert sum(map(pool.topology.is_beside_peer, pool.manager.ready)) == 4
+    assert sum(map(pool.step.topology.is_beside_peer, pool.manager.ready)) == 4
     assert len(list_workers(simulated, machine)) == 4
     assert not simulated.counters["slow_link"]
 

@@ -17,7 +17,7 @@ def create_term(values):
 
 
 def do_results_agree(original, repetition):
-    assignment = Assignment(1, range(1), None, (1 << len(original)) - 1)
+    assignment = Assignment(1, range(1), None, (1 << len(original)) - 1, 1)
     audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
     for gradient_index, (first, second) in enumerate(zip(original, repetition, strict=True)):
         audit.add_original_term(gradient_index, create_term(first), ())

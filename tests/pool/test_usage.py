@@ -7,7 +7,6 @@ import pytest
 from burstmesh.pool.context import Worker
 from burstmesh.pool.sources import Assignment, Attempt, Task
 from burstmesh.pool.usage import CoreTime, UsageMeter, find_last_delay, get_useful_shares
-from burstmesh.training.partial import StepId
 from burstmesh.transfer.messages import AttemptReport, CpuSet, Host, Registration, Report
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
@@ -64,23 +63,22 @@ def test_longest_delay_of_the_last_attempt_is_named(times, task_fields, ready, e
 def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undelivered, expected):
     def send_report(compute_s, transfer_s, *attempts):
         report = Report(compute_cpu_s=compute_s, transfer_cpu_s=transfer_s, attempts=attempts)
-        meter.handle_report(attempt.worker, report, scheduler)
+        meter.handle_report(attempt.worker, report, [attempt] * len(attempts))
         attempt.worker.report = report
 
     clock = SimpleNamespace(get_time=lambda: 0)
-    assignment = Assignment(0, range(1), None, undelivered)
+    assignment = Assignment(0, range(1), None, undelivered, 1)
     attempt = create_attempt(range(1), role_id=5, assignment=assignment)
     cpu_sets = [CpuSet("pilot", 8)] * 13 + [CpuSet("alone", 1, 0.25)]
     connected = {index: create_worker("b", cpu_set) for index, cpu_set in enumerate(cpu_sets)}
     meter = UsageMeter(
-        SimpleNamespace(runtime=clock, get_time=lambda: 10, step_id=StepId(1, b"")),
+        SimpleNamespace(runtime=clock, get_time=lambda: 10),
         SimpleNamespace(connected=connected, ready=[attempt.worker]),
     )
     scheduler = SimpleNamespace(attempts={5: attempt}, running={})
     send_report(1, 1)
     send_report(6, 2, AttemptReport(5, "computing", 0.9, 5, False))
     meter.close_assignment(assignment, scheduler)
-    meter.start_generation()
     send_report(8, 2)
     clock.get_time = lambda: 10
     usage = meter.get_usage()
@@ -100,7 +98,7 @@ def test_start_up_before_a_cpu_set_is_held_counts_as_held_time():
         meter.sample_cores()
         worker = connected[name] = create_worker(name, cpu_set)
         for report in (Report(sequence=1), Report(sequence=2, compute_cpu_s=3)):
-            meter.handle_report(worker, report, SimpleNamespace(attempts={}))
+            meter.handle_report(worker, report, [])
             worker.report = report
 
     start_worker("first", 10)

@@ -40,11 +40,11 @@ def test_another_worker_of_the_host_replaces_its_aggregator(fault, fault_s):
     fault_free_s = simulated.run_step()
     simulated.start_step()
     simulated.advance_time(fault_s)
-    host, record = next(iter(simulated.pool.topology.aggregators.items()))
+    host, record = next(iter(simulated.pool.step.topology.aggregators.items()))
     assert record.registration.is_aggregator
     simulated.apply_fault(simulated.get_worker(record), fault)
     assert simulated.finish_step() < 1.35 * fault_free_s
-    assert simulated.pool.topology.aggregators[host] is not record
+    assert simulated.pool.step.topology.aggregators[host] is not record
     assert not simulated.counters["retry"]
 
 
@@ -63,11 +63,11 @@ def test_a_healthy_host_keeps_its_aggregator_and_one_copy(has_host_aggregators, 
     profile["has_host_aggregators"] = has_host_aggregators
     simulated = SimulatedPool(6, workers=10, profile=profile, plan={"max_threads": max_threads})
     assert simulated.measure_step()[1] == simulated.weight_bytes
-    aggregators = dict(simulated.pool.topology.aggregators)
+    aggregators = dict(simulated.pool.step.topology.aggregators)
     assert len(aggregators) == 2
     for _ in range(3):
         simulated.run_step()
-        assert simulated.pool.topology.aggregators == aggregators
+        assert simulated.pool.step.topology.aggregators == aggregators
     assert [len(list_weight_segments(machine)) for machine in simulated.launcher.machines] == [1, 1]
 
 
@@ -75,7 +75,7 @@ def test_a_healthy_host_keeps_its_aggregator_and_one_copy(has_host_aggregators, 
 def test_a_former_aggregator_frees_its_copy_of_the_weights(has_host_aggregators):
     profile = HOSTS | {"has_host_aggregators": has_host_aggregators}
     simulated = create_warm_pool(6, 2, workers=16, profile=profile)
-    topology = simulated.pool.topology
+    topology = simulated.pool.step.topology
     host, record = next(iter(topology.aggregators.items()))
     worker = simulated.get_worker(record)
     worker.process.pause()
@@ -92,7 +92,7 @@ def test_a_former_aggregator_frees_its_copy_of_the_weights(has_host_aggregators)
 
 def test_an_aggregator_that_is_ready_last_gets_its_roles_in_the_first_step():
     simulated = SimulatedPool(6, workers=8, profile=HOSTS, peer_megabits_per_s=1000)
-    topology, workers = simulated.pool.topology, simulated.launcher.workers.values()
+    topology, workers = simulated.pool.step.topology, simulated.launcher.workers.values()
     next(worker for worker in workers if worker.is_aggregator).stop("killed")
     simulated.start_step()
     simulated.wait_until(lambda: topology.aggregators)
@@ -112,10 +112,10 @@ def test_a_paused_aggregator_costs_one_timeout(fault_s):
     fault_free_s = [simulated.run_step() for _ in range(3)][-1]
     simulated.start_step()
     simulated.advance_time(fault_s)
-    host, record = next(iter(simulated.pool.topology.aggregators.items()))
+    host, record = next(iter(simulated.pool.step.topology.aggregators.items()))
     simulated.apply_fault(simulated.get_worker(record), "paused")
     assert simulated.finish_step() < 1.35 * fault_free_s
-    assert simulated.pool.topology.aggregators[host] is not record
+    assert simulated.pool.step.topology.aggregators[host] is not record
 
 
 def test_aggregators_serve_workers_that_accept_no_connections():
@@ -211,7 +211,7 @@ def test_a_late_attempt_finishes_when_its_relays_fail(fault):
     simulated.get_computing_workers()[0].stop("killed")
     simulated.wait_until(lambda: simulated.counters["retry"])
     *_, late = simulated.pool.step.scheduler.running
-    relays = {simulated.pool.relays.find_source(late, index): None for index in range(3)}
+    relays = {simulated.pool.step.relays.find_source(late, index): None for index in range(3)}
     for relay in filter(None, relays):
         simulated.apply_fault(simulated.get_worker(relay), fault)
     assert len(relays) == 3
@@ -222,13 +222,13 @@ def test_a_late_attempt_finishes_when_its_relays_fail(fault):
 def test_failed_root_relays_lose_all_roles_in_the_same_step(fault):
     simulated = create_warm_pool(6, 2, workers=10, topology="relayed")
     pool = simulated.pool
-    roots = [w for w in pool.manager.ready if None in pool.relays.build_spec(w).sources]
+    roots = [w for w in pool.manager.ready if None in pool.step.relays.build_spec(w).sources]
     assert 0 < len(roots) < 10
     simulated.start_step()
     for root in roots:
         simulated.apply_fault(simulated.get_worker(root), fault)
     simulated.finish_step()
-    assert pool.topology.servers.keys().isdisjoint(roots)
+    assert pool.step.topology.servers.keys().isdisjoint(roots)
 
 
 def test_no_relay_serves_many_more_workers_than_there_are_stripes():
@@ -239,7 +239,9 @@ def test_no_relay_serves_many_more_workers_than_there_are_stripes():
         simulated.advance_time(0.1)
     simulated.finish_step()
     pool = simulated.pool
-    loads = Counter(pool.relays.find_source(w, i) for w in pool.manager.ready for i in range(4))
+    loads = Counter(
+        pool.step.relays.find_source(w, i) for w in pool.manager.ready for i in range(4)
+    )
     assert loads.total() == 4 * 60
     assert max(loads.values()) == 4
 
@@ -260,7 +262,7 @@ def test_only_a_few_workers_on_the_host_of_the_peer_send_directly(
 def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault):
     settings = {"workers": 32, "profile": HOSTS, "peer_megabits_per_s": 1000}
     simulated = create_warm_pool(24, 3, megabits_per_s=10_000, **settings)
-    host, record = next(iter(simulated.pool.topology.aggregators.items()))
+    host, record = next(iter(simulated.pool.step.topology.aggregators.items()))
     aggregator, whole_chunks = simulated.get_worker(record), []
     stores = [
         worker.session.worker.store
@@ -277,7 +279,7 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     generation = simulated.pool.context.generation
     simulated.wait_until(lambda: all(s.generation == generation and s.buffers for s in stores))
     simulated.apply_fault(aggregator, fault)
-    simulated.wait_until(lambda: simulated.pool.topology.aggregators[host] is not record, 0.6)
+    simulated.wait_until(lambda: simulated.pool.step.topology.aggregators[host] is not record, 0.6)
     simulated.finish_step()
     assert all(len(store.list_locations()) == 2 for store in stores)
     assert any(store.get_kept_location() for store in stores)
@@ -285,7 +287,7 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     assert location
     aggregator.process.slowdown = 1.0
     simulated.run_step()
-    assert simulated.pool.topology.aggregators[host].registration.is_aggregator
+    assert simulated.pool.step.topology.aggregators[host].registration.is_aggregator
     assert not whole_chunks
     assert not simulated.counters["weight_mismatch"]
 
@@ -295,7 +297,7 @@ def test_hosts_get_deltas_when_an_aggregator_and_its_successor_are_killed(delay_
     """The aggregator's new process is ready before the second kill, but has no weights."""
     settings = {"workers": 32, "profile": HOSTS | {"launch_s": 0.01}, "cap_bytes": 2 * 10**9}
     simulated = create_warm_pool(24, 3, megabits_per_s=10_000, peer_megabits_per_s=1000, **settings)
-    topology, machines = simulated.pool.topology, simulated.launcher.machines
+    topology, machines = simulated.pool.step.topology, simulated.launcher.machines
     _, weight_bytes, _ = simulated.measure_step()
     received_bytes = Counter()
 
@@ -306,7 +308,7 @@ def test_hosts_get_deltas_when_an_aggregator_and_its_successor_are_killed(delay_
             received_bytes[worker.machine] += size * share
 
     simulated.launcher.on_message = handle_message
-    host = simulated.pool.relays._relays[0].memory_domain
+    host = simulated.pool.step.relays._relays[0].memory_domain
     simulated.start_step()
     for advance_s in (delay_s, 0.4):
         simulated.advance_time(advance_s)

@@ -117,7 +117,7 @@ def test_the_workers_of_one_host_map_one_copy_of_the_weights(
             mapped = list(map(list_segment_inodes, harness.processes.values()))
             return all(mapped) and len(set().union(*mapped)) == (2 if workers_per_host else 1)
 
-        topology = harness.pool.topology
+        topology = harness.pool.step.topology
         await harness.run_steps_until(has_one_copy_per_host, expected)
         if replaces_aggregator:
             await harness.run_steps_until(lambda: topology.aggregators, expected)
@@ -154,7 +154,7 @@ def test_a_reducer_fails_in_the_middle_of_a_step(
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_aggregator_of_a_host_fails(runner, expected, signal_number):
     async def check_pool(harness):
-        topology = harness.pool.topology
+        topology = harness.pool.step.topology
         await harness.run_steps_until(lambda: topology.aggregators, expected)
         host, aggregator = next(iter(topology.aggregators.items()))
         await start_step_and_fail_workers(harness, [aggregator], signal_number)
@@ -204,7 +204,7 @@ def test_the_workers_that_receive_the_weights_from_the_peer_fail(runner, expecte
         pool = harness.pool
 
         def list_roots():
-            return [w for w in pool.manager.ready if None in pool.relays.build_spec(w).sources]
+            return [w for w in pool.manager.ready if None in pool.step.relays.build_spec(w).sources]
 
         harness.start_step()
         assert await harness.wait_for_sums() == expected
@@ -214,10 +214,12 @@ def test_the_workers_that_receive_the_weights_from_the_peer_fail(runner, expecte
         await start_step_and_fail_workers(harness, roots, signal_number)
         assert await harness.wait_for_sums() == expected
         assert all(worker.report.generation < pool.context.generation for worker in roots)
-        assert signal_number == signal.SIGSTOP or pool.topology.servers.keys().isdisjoint(roots)
+        assert signal_number == signal.SIGSTOP or pool.step.topology.servers.keys().isdisjoint(
+            roots
+        )
         # A silent relay is bypassed at once, so the step may end before its timeout has expired.
         await harness.run_steps_until(
-            lambda: not any(worker in pool.topology.servers for worker in roots), expected
+            lambda: not any(worker in pool.step.topology.servers for worker in roots), expected
         )
 
     run_pool(runner, check_pool)
@@ -301,7 +303,9 @@ def test_an_attempt_and_the_relays_of_weights_that_exceed_the_cap_fail(runner, e
         def fail_workers():
             victims.append(next(iter(pool.step.scheduler.running)))
             others = [worker for worker in pool.manager.ready if worker not in victims]
-            victims.extend({pool.relays.build_spec(w).relayed_stripe: w for w in others}.values())
+            victims.extend(
+                {pool.step.relays.build_spec(w).relayed_stripe: w for w in others}.values()
+            )
             for process in [harness.processes[worker.name] for worker in victims]:
                 if fault == "slowed":
                     throttle_process(process)

@@ -96,6 +96,7 @@ class ProcessPool:
     def start_step(self) -> None:
         runner, shard_count = self.runner, self.runner.run.batch.sequences
         gradient_indices = range(len(runner.layout.gradient_chunks))
+        self.pool.close_step(self.pool.step.step_id)
         self._step_count += 1
         step_id = StepId(1, str(self._step_count).encode())
         self.sums = {}

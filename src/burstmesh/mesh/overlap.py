@@ -55,6 +55,7 @@ class StepOverlap:
         selected = pipeline.select_pool_steps(
             step_ids, max(loaded_steps), lambda s: s in held_ids or self._has_work(s)
         )[: self._contribution.max_open_steps]
+        selected = [s for s in selected if self._has_same_model(s.step, selected[0].step)]
         if selected:
             self._close_other_steps(selected)
         for step_id in selected:
@@ -75,6 +76,11 @@ class StepOverlap:
         later_steps = {step: shards for step, shards in computed.items() if step > working_step}
         return PoolReport(working_step, computed.get(working_step, ()), later_steps=later_steps)
 
+    def _has_same_model(self, step: int, other_step: int) -> bool:
+        """A pool's workers have one model, so all its open steps do."""
+        get_settings = self._replica.run.get_settings
+        return get_settings(step).model == get_settings(other_step).model
+
     def _has_work(self, step_id: StepId) -> bool:
         step = self._steps.get_step(step_id.step)
         if step.get_all_reduce(step_id).is_complete:
@@ -87,7 +93,12 @@ class StepOverlap:
         contribution = self._contribution
         spare_count = contribution.max_open_steps - len(selected)
         for work in [work for work in contribution.open_steps if work.step_id not in selected]:
-            if work.step.number > selected[-1].step and spare_count:
+            is_later = work.step.number > selected[-1].step
+            if (
+                is_later
+                and spare_count
+                and self._has_same_model(work.step.number, selected[0].step)
+            ):
                 spare_count -= 1
                 continue
             is_cancelled = work.step.number >= selected[0].step

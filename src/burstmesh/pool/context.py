@@ -1,8 +1,9 @@
-"""What all parts of a pool read: its constants, its generation and its clock."""
+"""What all parts of a pool read: its constants, its steps and its clock."""
 
 import itertools
 import math
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -27,6 +28,8 @@ class Worker:
     machine_id: str = ""
     """Like `memory_domain`, but it outlasts the replacement of all workers of a CPU set."""
     report: Report = field(default_factory=Report)
+    generation: int = 0
+    """That of the step in which `Membership` has put the worker."""
     has_weights: bool = False
     """Some report has listed all chunks, so the worker can follow with deltas."""
     ready_at: int = 0
@@ -69,6 +72,9 @@ class PoolContext:
         self.chunks = layout.gradient_chunks
         self.generation = 0
         self.step_id = StepId(0, b"")
+        """With `generation`, the step that was opened last."""
+        self.open_generations: tuple[int, ...] = ()
+        """Oldest step first. The results of all other generations are discarded."""
         self.timer_interval_s = math.inf
         """The pool reads its clock at least this often while the peer runs."""
         self.counters: Counter[str] = Counter()
@@ -90,8 +96,26 @@ class PoolContext:
     def create_id(self) -> int:
         return next(self._ids)
 
-    def record_event(self, name: str, worker: Worker | None = None, **fields: Any) -> None:
-        """Count an event, and add it to the step's timeline."""
+    def record_event(
+        self, name: str, worker: Worker | None = None, step: int | None = None, **fields: Any
+    ) -> None:
+        """Count an event, and add it to the timeline of `step`, by default the latest opened."""
         self.counters[name] += 1
         track = worker.name if worker else "pool"
-        self.runtime.record_event(name, self.step_id.step, track=track, **fields)
+        self.runtime.record_event(name, step or self.step_id.step, track=track, **fields)
+
+
+@dataclass(eq=False)
+class StepContext:
+    """What all parts of one step read. `Membership` assigns the attributes with defaults."""
+
+    pool: PoolContext
+    generation: int
+    step_id: StepId
+    memory_domains: Collection[str] | None = None
+    """Those that may compute the step. None stands for all."""
+    bound_workers: Collection[Worker] = ()
+    """The workers that the other open step depends on."""
+
+    def record_event(self, name: str, worker: Worker | None = None, **fields: Any) -> None:
+        self.pool.record_event(name, worker, self.step_id.step, **fields)

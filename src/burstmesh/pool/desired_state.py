@@ -1,18 +1,19 @@
 """Derives each worker's desired state from the pool's policies, and sends it when it differs."""
 
-from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from burstmesh.pool.audits.canary import CanaryMonitor
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.context import PoolContext, StepContext, Worker
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.checkpoints import build_checkpoint_spec
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Attempt, Node, Role, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.weights.relays import RelayTrees
+from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet
 from burstmesh.transfer.messages import (
     AttemptSpec,
@@ -24,20 +25,25 @@ from burstmesh.transfer.messages import (
     WeightSpec,
 )
 
+_INITIAL_STATE = DesiredState(0, 0, StepId(0, b""), 0.0, WeightSpec(), (), ())
+
+
+@dataclass
+class StepRoles:
+    """The fields of a worker's DesiredState that its step decides."""
+
+    generation: int
+    step_id: StepId
+    weights: WeightSpec = _INITIAL_STATE.weights
+    attempts: tuple[AttemptSpec, ...] = ()
+    nodes: tuple[NodeSpec, ...] = ()
+
 
 class StateSender:
     def __init__(
-        self,
-        context: PoolContext,
-        topology: Topology,
-        relays: RelayTrees,
-        estimator: Estimator,
-        probes: Probes,
-        canary: CanaryMonitor,
+        self, context: PoolContext, estimator: Estimator, probes: Probes, canary: CanaryMonitor
     ) -> None:
         self._context = context
-        self._topology = topology
-        self._relays = relays
         self._estimator = estimator
         self._probes = probes
         self._canary = canary
@@ -46,31 +52,22 @@ class StateSender:
     def is_answer_due(self, worker: Worker) -> bool:
         return worker in self._sent and worker.report.state_sequence < self._sent[worker].sequence
 
-    def send_states(
-        self, workers: Collection[Worker], sources: Iterable[Task | Node], loads_weights: bool
-    ) -> None:
-        attempts: defaultdict[Worker, list[AttemptSpec]] = defaultdict(list)
-        nodes: defaultdict[Worker, list[NodeSpec]] = defaultdict(list)
-        for source in sources:
-            if isinstance(source, Task) and source.role:
-                attempts[source.role.worker].append(self._build_attempt(source.role))
-            elif isinstance(source, Node) and source.role and source.missing:
-                nodes[source.role.worker].append(self._build_node(source, source.role))
+    def send_states(self, workers: Collection[Worker], roles: Mapping[Worker, StepRoles]) -> None:
+        """A worker without `roles` is in no step. It keeps its weights, and fetches none."""
         previous, self._sent = self._sent, {}
-        context, interval_s = self._context, self._estimator.report_interval_s
+        interval_s = self._estimator.report_interval_s
         for worker in workers:
-            sent = previous.get(worker)
-            is_preloading = loads_weights and self._estimator.can_preload(worker)
+            sent = previous.get(worker, _INITIAL_STATE)
+            own = roles.get(worker) or StepRoles(sent.generation, sent.step_id)
+            others = tuple(g for g in self._context.open_generations if g != own.generation)
             state = DesiredState(
-                sent.sequence if sent else 0,
-                context.generation,
-                context.step_id,
+                sent.sequence,
+                own.generation,
+                own.step_id,
                 interval_s,
-                self._relays.build_spec(worker)
-                if is_preloading or attempts[worker]
-                else WeightSpec(),
-                tuple(attempts[worker]),
-                tuple(nodes[worker]),
+                replace(own.weights, other_generations=others),
+                own.attempts,
+                own.nodes,
                 self._probes.list_specs(worker),
                 self._canary.spec,
             )
@@ -79,6 +76,32 @@ class StateSender:
                 worker.link.send(state)
                 self._estimator.handle_state_sent(worker)
             self._sent[worker] = state
+
+
+class RoleBuilder:
+    def __init__(
+        self, step: StepContext, topology: Topology, relays: RelayTrees, estimator: Estimator
+    ) -> None:
+        self._context, self._step = step.pool, step
+        self._topology = topology
+        self._relays = relays
+        self._estimator = estimator
+
+    def build_roles(
+        self, members: Iterable[Worker], sources: Iterable[Task | Node], loads_weights: bool
+    ) -> dict[Worker, StepRoles]:
+        roles = {w: StepRoles(self._step.generation, self._step.step_id) for w in members}
+        for source in sources:
+            if not (source.role and (own := roles.get(source.role.worker))):
+                continue
+            if isinstance(source, Task):
+                own.attempts += (self._build_attempt(source.role),)
+            elif source.missing:
+                own.nodes += (self._build_node(source, source.role),)
+        for worker, own in roles.items():
+            if own.attempts or (loads_weights and self._estimator.can_preload(worker)):
+                own.weights = self._relays.build_spec(worker)
+        return roles
 
     def _build_attempt(self, attempt: Attempt) -> AttemptSpec:
         task, inputs, checkpoint = attempt.task, None, None

@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable
 
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.context import Worker
 from burstmesh.pool.disputes import DisputeResolver
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.scheduling.scheduler import Scheduler
@@ -20,7 +20,6 @@ class IntegrityMonitor:
 
     def __init__(
         self,
-        context: PoolContext,
         manager: WorkerManager,
         scheduler: Scheduler,
         groups: ReductionGroups,
@@ -30,7 +29,7 @@ class IntegrityMonitor:
     ) -> None:
         self._verifier = verifier
         self._disputes = disputes
-        self._context = context
+        self._step = scheduler.step
         self._manager = manager
         self._scheduler = scheduler
         self._groups = groups
@@ -51,9 +50,9 @@ class IntegrityMonitor:
                     self._disputes.handle_boundary_mismatch(holder, worker)
             case messages.HostFault():
                 self.handle_own_copy(worker, message.subject)
-            case messages.WeightMismatch() if message.generation == self._context.generation:
+            case messages.WeightMismatch() if message.generation == self._step.generation:
                 self._handle_weight_mismatch(worker, message.chunk_index)
-            case messages.CorruptWeights() if message.generation == self._context.generation:
+            case messages.CorruptWeights() if message.generation == self._step.generation:
                 # The worker may map the peer's copy, so that is verified first.
                 index = message.chunk_index
                 self._verifier.verify_chunks({index}, lambda: self._discard_weights(worker, index))
@@ -85,7 +84,7 @@ class IntegrityMonitor:
         logger.warning(
             "step %d: weight chunk %d contradicts its digest at worker %s on host %s, "
             "which fetches it again",
-            self._context.step_id.step,
+            self._step.step_id.step,
             chunk_index,
             worker.name,
             worker.host.name,

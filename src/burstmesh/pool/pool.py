@@ -2,9 +2,13 @@
 
 Each policy owns its state, and `_reconcile` runs them in order. Only `Reducer` adds anything, so no
 decision in this package can count a shard twice.
+
+Up to two steps are open. Each reconciliation offers the workers to the older one first, so their
+tasks form one queue in the order of step and shard.
 """
 
 import math
+from bisect import insort
 from collections import Counter
 from collections.abc import Callable, Collection
 from functools import partial
@@ -15,7 +19,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
-from burstmesh.errors import InputError, ProtocolError
+from burstmesh.errors import InputError, ProtocolError, check_invariant
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.auditor import AuditState
@@ -25,13 +29,16 @@ from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import VERIFIER_ID_PREFIX, Verifier
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.desired_state import StateSender
+from burstmesh.pool.desired_state import StateSender, StepRoles
 from burstmesh.pool.disputes import DisputeResolver
 from burstmesh.pool.evidence import INCOMPLETE_REASON, EvidenceLedger, EvidenceStorage
 from burstmesh.pool.flows import FlowMonitor
 from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.listener import PoolListener
+from burstmesh.pool.membership import MAX_OPEN_STEPS, Membership
 from burstmesh.pool.probes import Probes
+from burstmesh.pool.reachability import Reachability
+from burstmesh.pool.scheduling.cores import assign_threads
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.status import PoolCapacity, PoolStatus, describe_wait
 from burstmesh.pool.step import PoolServices, PoolStep
@@ -103,17 +110,23 @@ class Pool:
         )
         self.estimator = estimator = Estimator(context)
         self._probes = probes = Probes(context, estimator)
-        self.topology = topology = Topology(context, estimator, probes, shared_memory.beacon)
+        self._reachability = Reachability(context, estimator, probes)
+        self._membership = Membership(context, manager, estimator)
         self.usage = UsageMeter(context, manager)
         self._publisher = WeightPublisher(context, shared_memory)
-        self.relays = RelayTrees(context, topology, self._publisher.sizes)
+        self._free_routes: list[tuple[Topology, RelayTrees]] = []
+        """A step takes over those of the latest closed one, so that relays keep their stripes."""
+        for _ in range(MAX_OPEN_STEPS):
+            topology = Topology(context, estimator, self._reachability, shared_memory.beacon)
+            relays = RelayTrees(context, topology, self._publisher.sizes)
+            self._free_routes.append((topology, relays))
         self._flows = FlowMonitor(context, estimator)
         self._links = LinkMonitor(context, estimator, topology, probes, self._flows)
         self._verifier = Verifier(
             context,
             peer_compute.verifier_launcher,
             self._publisher,
-            lambda audit: self.step.handle_audit_result(audit),
+            lambda audit: (self._find_step(audit.step_id) or self.step).handle_audit_result(audit),
             self._handle_peer_fault,
         )
         self._deliveries = DeliveryLog(context, listener, self._has_doubt)
@@ -126,25 +139,29 @@ class Pool:
             self._handle_peer_fault,
         )
         self._disputes = DisputeResolver(context, manager, self._handle_peer_fault)
-        self._sender = StateSender(context, topology, self.relays, estimator, probes, canary)
+        self._sender = StateSender(context, estimator, probes, canary)
         rotation = SampleRotation(context, manager.ledger)
         ties = TieBreaker(manager, len(context.chunks))
+        self._audits = AuditState(self._verifier, self._deliveries, rotation, ties)
         self._services = PoolServices(
             context,
             listener,
             manager,
             estimator,
-            topology,
             self.usage,
             self._publisher,
             self._disputes,
-            AuditState(self._verifier, self._deliveries, rotation, ties),
+            self._audits,
             self._reconciliation.schedule,
             self._schedule_reconciliation,
             self._invalidate_capacity,
             self._handle_peer_fault,
         )
-        self.step: PoolStep = PoolStep(self._services)
+        self.step: PoolStep = PoolStep(self._services, *self._free_routes.pop())
+        """The one that was opened last."""
+        self.step.close()
+        self.steps: list[PoolStep] = [self.step]
+        """Oldest first. A closed one stays, with its weights, until another step opens."""
         self._preload_generation = _WARM_UP_GENERATIONS
         """The last one whose weights the workers fetch even without an assignment."""
         self._capacity: PoolCapacity | None = None
@@ -154,13 +171,13 @@ class Pool:
         manager.launches.launch_workers()
 
     def publish_weights(self, step_id: StepId, chunk_index: int, buffer: Buffer) -> None:
-        """Make one weight buffer available. A new `step_id` drops all work of the previous one."""
-        self._enter_step(step_id)
-        is_relayed = self.context.config.topology == "relayed"
+        """Make one weight buffer available. A new `step_id` opens a step."""
+        step = self._open_step(step_id)
         needs_delta = self.context.plan.keeps_weights and (
-            is_relayed or not all(map(self.topology.is_beside_peer, self.manager.ready))
+            self.context.config.topology == "relayed"
+            or not all(map(step.topology.is_beside_peer, self.manager.ready))
         )
-        self.step.weights.publish_chunk(chunk_index, buffer, needs_delta)
+        step.weights.publish_chunk(chunk_index, buffer, needs_delta)
 
     def assign(
         self,
@@ -170,28 +187,32 @@ class Pool:
         gradient_indices: Collection[int],
     ) -> None:
         """Compute `shards`, a range that no other assignment overlaps. `tokens` has their rows."""
-        self._enter_step(step_id)
+        step = self._open_step(step_id)
         if shards and gradient_indices:
-            self.step.assign_shards(shards, tokens, gradient_indices)
+            step.assign_shards(shards, tokens, gradient_indices)
+            self._preload_generation = self.context.generation + 1
 
     def cancel(self, step_id: StepId, shards: ShardSet) -> None:
         """Drop the assignment of exactly `shards`, if it is still in progress."""
-        if step_id == self.step.step_id:
-            self.step.cancel_shards(shards)
+        if step := self._find_step(step_id):
+            step.cancel_shards(shards)
 
     def close_step(self, step_id: StepId) -> None:
         """Drop all assignments of the step. Its weights stay, as the base of the next deltas."""
-        if step_id == self.step.step_id:
-            self.step.close()
+        if step := self._find_step(step_id):
+            step.close()
+            self._handle_step_change()
 
     def reset(self) -> None:
-        """Drop all work, so that other weights can be published under the same step id."""
-        self._enter_step(StepId(self.context.step_id.step, b""))
+        """Drop all work, so that other weights can be published under the same step ids."""
+        for step in self.steps:
+            step.close()
+        self.close_step(self._open_step(StepId(self.context.step_id.step, b"")).step_id)
 
     def get_weights_digest(self, step_id: StepId) -> bytes | None:
         """Return the hash of the weights that the workers get, once all chunks are published."""
-        digests, count = self.step.weights.store.digests, len(self.context.layout.chunks)
-        if step_id != self.step.step_id or len(digests) < count:
+        step, count = self._find_step(step_id), len(self.context.layout.chunks)
+        if not step or len(digests := step.weights.store.digests) < count:
             return None
         return hash_bytes(b"".join(digests[index] for index in range(count)))
 
@@ -204,27 +225,33 @@ class Pool:
         estimator = self.estimator
         workers = [w for w in self.manager.list_computing() if not estimator.is_silent(w)]
         remaining_s: float | None = 0.0
-        if self.step.scheduler.assignments:
-            remaining_s = max(self.step.dispatcher.estimate_remaining_s(), self._flows.peer_link_s)
+        if (step := self._get_working_step()).scheduler.assignments:
+            remaining_s = max(step.dispatcher.estimate_remaining_s(), self._flows.peer_link_s)
             remaining_s = None if workers and not estimator.median_shard_s else remaining_s
-        core_count, throughput = self.step.dispatcher.estimate_capacity()
-        return PoolCapacity(len(workers), remaining_s, core_count, throughput)
+        core_count, throughput = step.dispatcher.estimate_capacity()
+        step_count = self._membership.count_openable_steps(step.topology)
+        step_count = max(step_count, len(self.context.open_generations))
+        return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count)
 
     def get_status(self) -> PoolStatus:
-        manager, store = self.manager, self.step.weights.store
+        manager, step = self.manager, self._get_working_step()
         counters = self.context.counters.copy()
-        counters.update(self.step.get_traffic(), weight_bytes_sent=self._publisher.sent_bytes)
-        holders = {node.role.worker for node in self.step.groups.list_nodes() if node.role}
+        counters.update(weight_bytes_sent=self._publisher.sent_bytes)
+        for other in self.steps:
+            counters.update(other.get_traffic())
+        holders = {n.role.worker for s in self.steps for n in s.groups.list_nodes() if n.role}
         states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
         states["aggregator"] = sum(worker.registration.is_aggregator for worker in manager.ready)
         for worker in manager.list_computing():
             state = "reducing" if worker in holders else "idle"
-            state = "computing" if worker in self.step.scheduler.running else state
+            state = "computing" if worker in self.estimator.running else state
             states[state if self.estimator.can_serve(worker) else "slow"] += 1
-        evidence, awaited = manager.ledger.evidence, self.step.auditor.find_awaited_audit()
+        evidence, awaited = manager.ledger.evidence, step.auditor.find_awaited_audit()
         suspects = filter(manager.ledger.is_suspect, manager.list_computing())
         unlisted_names = [worker.host.name for worker in suspects if evidence.is_incomplete]
-        relayed_count = sum(self.relays.find_source(w, 0) is not None for w in manager.ready)
+        relayed_count = sum(
+            any(s.relays.find_source(w, 0) for s in self.steps) for w in manager.ready
+        )
         return PoolStatus(
             topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
             workers={"launching": len(manager.launches.pending), **states},
@@ -232,9 +259,15 @@ class Pool:
             worker_seconds=manager.get_worker_seconds(),
             shard_seconds=self.estimator.median_shard_s,
             waiting_for=describe_wait(
-                self.context, manager, self.step.groups, self.relays, store, awaited, self._verifier
+                self.context,
+                manager,
+                step.groups,
+                step.relays,
+                step.weights.store,
+                awaited,
+                self._verifier,
             )
-            if self.step.scheduler.assignments
+            if step.scheduler.assignments
             else None,
             excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
             suspect_hosts=dict.fromkeys(unlisted_names, INCOMPLETE_REASON)
@@ -258,7 +291,8 @@ class Pool:
     def close(self) -> None:
         self._is_closed = True
         self._reconciliation.close()
-        self.step.close()
+        for step in self.steps:
+            step.close()
         self.manager.close()
         self._verifier.close()
 
@@ -288,11 +322,15 @@ class Pool:
             case messages.EchoRequest():
                 link.send(messages.EchoReply(message.probe_id), payload)
             case _:
-                self.step.handle_message(worker, message, payload)
+                generation = getattr(message, "generation", worker.generation)
+                steps = self._list_active_steps()
+                step = next((s for s in steps if s.generation == generation), steps[0])
+                step.handle_message(worker, message, payload)
 
     def handle_close(self, link: Link) -> None:
         self._publisher.handle_close(link)
-        self.step.handle_close(link)
+        for step in self.steps:
+            step.handle_close(link)
         self._verifier.handle_close(link)
         if worker := self.manager.connected.get(link):
             self.usage.sample_cores()
@@ -320,36 +358,66 @@ class Pool:
             self.usage.sample_cores()
             self.manager.handle_registration(link, registration, self._canary.spec, digests)
 
-    def _enter_step(self, step_id: StepId) -> None:
+    def _find_step(self, step_id: StepId) -> PoolStep | None:
+        return next((step for step in self.steps if step.step_id == step_id), None)
+
+    def _list_active_steps(self) -> list[PoolStep]:
+        """Return the steps that have members. Those of the last one stay after it has closed."""
+        if steps := [step for step in self.steps if step.is_open]:
+            return steps
+        return [self.step]
+
+    def _get_working_step(self) -> PoolStep:
+        return next((step for step in self.steps if step.scheduler.assignments), self.step)
+
+    def _open_step(self, step_id: StepId) -> PoolStep:
+        """Return the step with `step_id`. If it is new, it replaces the closed ones."""
+        if known := self._find_step(step_id):
+            return known
         context = self.context
-        if step_id == context.step_id:
-            return
-        self.step.close()
-        self._publisher.close_generation(context.generation)
-        context.counters.update(self.step.get_traffic())
-        if self.step.shard_count:
-            self._preload_generation = context.generation + 1
-        if self.step.shard_count or context.generation >= self._preload_generation:
-            self.manager.launches.add_demand(self.step.shard_count)
+        for step in [step for step in self.steps if not step.is_open]:
+            self._remove_step(step)
+        check_invariant(bool(self._free_routes), f"the pool has no room for step {step_id.step}")
         context.generation, context.step_id = context.generation + 1, step_id
-        self.step = PoolStep(self._services)
-        for policy in (self.estimator, self.topology, self._flows, self.usage):
+        self.step = PoolStep(self._services, *self._free_routes.pop())
+        insort(self.steps, self.step, key=lambda step: step.step_id.step)
+        if all(step.auditor is not self._audits.sample_auditor for step in self.steps):
+            self._audits.sample_auditor = self.step.auditor
+        for policy in (self.estimator, self.step.topology, self._flows):
             policy.start_generation()
         self._deliveries.start_step(step_id.step)
         context.runtime.call_later(0, self._canary.update_spec)
         self._update_model()
-        self._reconciliation.schedule()
+        self._handle_step_change()
+        return self.step
+
+    def _remove_step(self, step: PoolStep) -> None:
+        self.steps.remove(step)
+        self._free_routes.append((step.topology, step.relays))
+        self._publisher.close_generation(step.generation)
+        self.context.counters.update(step.get_traffic())
+        if step.shard_count or step.generation >= self._preload_generation:
+            self.manager.launches.add_demand(step.shard_count)
+
+    def _handle_step_change(self) -> None:
+        self.context.open_generations = tuple(s.generation for s in self.steps if s.is_open)
+        self._capacity = None
+        if self.context.open_generations:
+            self._reconciliation.schedule()
 
     def _update_model(self) -> None:
-        """Replace every process if the step's model differs, since each has one for life."""
+        """Replace every process if the steps' model differs, since each has one for life."""
         context, manager, compute_canary = self.context, self.manager, None
-        if (model := context.run.get_settings(context.step_id.step).model) == context.model:
+        numbers = [step.step_id.step for step in self._list_active_steps()]
+        model, *others = (context.run.get_settings(number).model for number in numbers)
+        check_invariant(others in ([], [model]), f"the open steps {numbers} have different models")
+        if model == context.model:
             return
         assert self._prepare_model
         context.model, context.plan_error = model, None
         context.record_event("model_change")
         try:
-            context.plan, compute_canary = self._prepare_model(context.run, context.step_id.step)
+            context.plan, compute_canary = self._prepare_model(context.run, numbers[0])
         except InputError as error:
             context.plan_error = f"{error}; raise launcher.worker_memory in peer.toml"
             manager.launches.show_error("this lab only votes", context.plan_error)
@@ -357,7 +425,8 @@ class Pool:
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)
-        self.step.auditor.drop_sample()
+        for step in self.steps:
+            step.auditor.drop_sample()
         self._verifier.replace_model()
         self.estimator.forget_costs()
         self._canary.replace_function(compute_canary)
@@ -367,40 +436,44 @@ class Pool:
         if report.sequence <= worker.report.sequence:
             return
         was_idle = worker in self.manager.ready and worker.report.is_available
-        was_running = worker in self.step.scheduler.running
+        running, step = self.estimator.running, self.step
+        step = next((s for s in self.steps if s.generation == report.generation), step)
+        was_running = worker in running
         has_sent_sums = (
             not was_running and report.attempts and report.sources != worker.report.sources
         )
-        self.usage.handle_report(worker, report, self.step.scheduler)
+        attempts = [a for r in report.attempts if (a := step.scheduler.attempts.get(r.role_id))]
+        self.usage.handle_report(worker, report, attempts)
         self.context.counters["canary"] += max(0, report.canary_count - worker.report.canary_count)
         self.manager.handle_report(worker, report)
         self.estimator.handle_report(worker, self._sender.is_answer_due(worker))
-        self.step.scheduler.handle_report(worker)
-        attempts = [self.step.scheduler.attempts.get(r.role_id) for r in report.attempts]
+        step.scheduler.handle_report(worker)
+        is_freed = has_sent_sums or (report.is_available and not was_idle)
         if (
             report.sequence == 1
-            or (worker in self.topology.servers and not self.estimator.can_serve(worker))
-            or (was_running and worker not in self.step.scheduler.running)
-            or (report.is_available and not was_idle and self.step.has_queued_tasks)
-            or (has_sent_sums and self.step.has_queued_tasks)
-            or any(a and a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)
-            or (not self.step.is_blocked and any(r.state == "blocked" for r in report.attempts))
+            or (worker in step.topology.servers and not self.estimator.can_serve(worker))
+            or (was_running and worker not in running)
+            or (is_freed and any(other.has_queued_tasks for other in self.steps))
+            or any(a.produced and not (a.task.parents or a.task.is_direct) for a in attempts)
+            or (not step.is_blocked and any(r.state == "blocked" for r in report.attempts))
         ):
             self._schedule_reconciliation()
 
     def _handle_accusation(self, hosts: Collection[messages.Host]) -> None:
         manager = self.manager
-        self.step.auditor.reject_assignments(manager.is_suspended)
+        for step in self.steps:
+            step.auditor.reject_assignments(manager.is_suspended)
         self._deliveries.retract_steps(
             hosts, lambda worker: manager.ledger.is_suspect(worker) or manager.is_suspended(worker)
         )
 
     def _handle_verdict(self, faulty_worker: Worker) -> None:
-        self.step.auditor.handle_verdict(faulty_worker)
+        for step in self.steps:
+            step.auditor.handle_verdict(faulty_worker)
         self._schedule_reconciliation()
 
     def _has_doubt(self) -> bool:
-        return bool(self._canary.doubted_workers) or self.step.auditor.has_doubt()
+        return bool(self._canary.doubted_workers) or any(s.auditor.has_doubt() for s in self.steps)
 
     def _invalidate_capacity(self) -> None:
         self._capacity = None
@@ -424,31 +497,31 @@ class Pool:
         started_at = self.context.runtime.get_time()
         self._remove_ended_work()
         self._assess_workers()
-        self.step.conclude_assignments()
-        self.step.place_attempts()
-        self.step.place_transfers()
-        self._place_weights()
-        context, scheduler, workers = self.context, self.step.scheduler, self.manager.ready
-        loads_weights = (
-            bool(self.step.shard_count) or context.generation <= self._preload_generation
+        self._conclude_assignments()
+        context, steps, workers = self.context, self._list_active_steps(), self.manager.ready
+        self._place_attempts(steps)
+        self._flows.update_transfers(
+            {flow: backlog for s in steps for flow, backlog in s.place_transfers().items()}
         )
-        self._sender.send_states(workers, self.step.groups.list_sources(), loads_weights)
+        roles: dict[Worker, StepRoles] = {}
+        for step in steps:
+            roles |= step.build_roles(step.generation <= self._preload_generation)
+        self._sender.send_states(workers, roles)
         self._reconciliation_s = context.runtime.get_time() - started_at
-        if scheduler.assignments or any(w.report.promises_heartbeat for w in workers):
+        has_work = any(step.scheduler.assignments for step in steps)
+        if has_work or any(worker.report.promises_heartbeat for worker in workers):
             context.timer_interval_s = self.estimator.report_interval_s
             self._reconciliation.schedule(context.timer_interval_s)
         else:
             context.timer_interval_s = math.inf
 
     def _remove_ended_work(self) -> None:
-        """Afterwards every task lacks a chunk, and every attempt has a ready worker."""
-        scheduler, is_stuck = self.step.scheduler, self.estimator.is_stuck
-        for worker in [w for w in self.manager.ready if is_stuck(w, scheduler.running.get(w))]:
+        running, is_stuck = self.estimator.running, self.estimator.is_stuck
+        for worker in [w for w in self.manager.ready if is_stuck(w, running.get(w))]:
             self.context.record_event("stuck_worker", worker)
             self.manager.remove_worker(worker)
-        for task in [task for task in scheduler.iterate_tasks() if not task.missing]:
-            scheduler.remove_task(task)
-        scheduler.remove_lost_attempts()
+        for step in self.steps:
+            step.remove_ended_work()
 
     def _assess_workers(self) -> None:
         """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""
@@ -456,12 +529,34 @@ class Pool:
         self.estimator.update_estimates(workers)
         self._probes.collect_results(workers)
         self._links.update_workers(workers)
-        bypassing = self._flows.stalls_s.keys() | self._disputes.list_bypassing()
-        self.topology.update_workers(workers, self.step.scheduler.running, bypassing)
+        if self.context.config.topology != "direct":
+            self._reachability.update_workers(workers)
 
-    def _place_weights(self) -> None:
-        self.relays.update_workers(self.manager.ready)
-        weight_transfers = self.relays.iterate_transfers(self.step.weights.store.held_mask)
-        self._flows.update_transfers(
-            dict([*weight_transfers, *self.step.groups.iterate_transfers()])
-        )
+    def _conclude_assignments(self) -> None:
+        """A verdict in one step can reject work of the other, so all precede any delivery."""
+        for step in list(self.steps):
+            step.auditor.conclude_audits()
+        for step in self.steps:
+            step.restart_rejected_assignments()
+        self._deliveries.update_hold(may_release=True)
+        for step in list(self.steps):
+            step.deliver_totals()
+
+    def _place_attempts(self, steps: list[PoolStep]) -> None:
+        """A task needs the chunks that no server holds."""
+        self._membership.assign_workers(steps)
+        self._update_members(steps)
+        for step in steps:
+            step.groups.update_needs()
+        for step in steps:
+            self._membership.offer_workers(step, steps)
+            step.place_attempts()
+            if self._membership.follow_attempts(step, steps):
+                self._update_members(steps)
+        assign_threads(self.estimator, [step.scheduler for step in steps])
+        self._audits.update_verifier(step.auditor for step in steps)
+
+    def _update_members(self, steps: list[PoolStep]) -> None:
+        bypassing = self._flows.stalls_s.keys() | self._disputes.list_bypassing()
+        for step in steps:
+            step.update_members(bypassing)

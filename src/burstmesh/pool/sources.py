@@ -63,6 +63,10 @@ class Attempt(Role):
     """The total time for which the attempt has waited for weights that it had requested."""
 
     @property
+    def step(self) -> int:
+        return self.task.assignment.step
+
+    @property
     def remaining_work(self) -> float:
         return (1 - self.fraction) * self.work
 
@@ -167,6 +171,7 @@ class Assignment:
     indices: range
     tokens: NDArray[np.int32]
     undelivered: int
+    step: int
     tasks: list[Task] = field(default_factory=list)
     audits: list[Task] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
@@ -190,7 +195,7 @@ class Assignment:
         checkpoint_addresses: tuple[str | None, ...],
         lineage_id: int,
     ) -> AttemptInput:
-        start, step = indices.start - self.indices.start, context.step_id.step
+        start, step = indices.start - self.indices.start, self.step
         tokens = self.tokens[start : start + len(indices)].astype("<i4").tobytes()
         settings = context.run.get_shard_settings(step)
         shards = ShardSet.from_range(indices.start, indices.stop)

@@ -11,8 +11,10 @@ from numpy.typing import NDArray
 from burstmesh.errors import ProtocolError, check_invariant
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.auditor import Auditor, AuditState
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.context import PoolContext, StepContext, Worker
+from burstmesh.pool.desired_state import RoleBuilder, StepRoles
 from burstmesh.pool.disputes import DisputeResolver
+from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.reduction.collector import Collector
@@ -25,6 +27,7 @@ from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.usage import UsageMeter
 from burstmesh.pool.weights.publisher import WeightPublisher
+from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
@@ -44,7 +47,6 @@ class PoolServices:
     listener: PoolListener
     manager: WorkerManager
     estimator: Estimator
-    topology: Topology
     usage: UsageMeter
     publisher: WeightPublisher
     disputes: DisputeResolver
@@ -56,7 +58,7 @@ class PoolServices:
 
 
 class PoolStep:
-    def __init__(self, pool: PoolServices) -> None:
+    def __init__(self, pool: PoolServices, topology: Topology, relays: RelayTrees) -> None:
         context = self._context = pool.context
         self._pool = pool
         self._deliveries = pool.audits.deliveries
@@ -65,22 +67,27 @@ class PoolStep:
         weight_verifier = WeightVerifier(
             context.runtime, context.layout, self.weights.store, self._handle_corrupt_chunk
         )
+        self.context = StepContext(context, self.generation, self.step_id)
+        self.topology, self.relays = topology, relays
+        self._roles = RoleBuilder(self.context, topology, relays, pool.estimator)
+        self._members: list[Worker] = []
+        self.is_open = True
         self.shard_count = 0
         self.is_blocked = self.has_queued_tasks = False
-        self.scheduler = scheduler = Scheduler(context, pool.manager, pool.estimator)
+        self.scheduler = scheduler = Scheduler(self.context, pool.manager, pool.estimator)
         self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
         self.groups = ReductionGroups(
-            context, pool.topology, pool.estimator, scheduler, pool.manager.replace_worker
+            context, topology, pool.estimator, scheduler, pool.manager.replace_worker
         )
-        common = (context, pool.manager, scheduler)
+        common = (pool.manager, scheduler)
         self.auditor = Auditor(
-            *common, self.weights, pool.audits, self._handle_divergence, pool.on_peer_fault
+            context, *common, self.weights, pool.audits, self._handle_divergence, pool.on_peer_fault
         )
         self._integrity = integrity = IntegrityMonitor(
             *common, self.groups, weight_verifier, pool.disputes, self._restart_assignment
         )
         self.collector = Collector(
-            context,
+            self.context,
             self.groups,
             weight_verifier,
             self._handle_acknowledgement,
@@ -122,12 +129,13 @@ class PoolStep:
 
     def close(self) -> None:
         """Free the sums and boundaries at once. The rest waits for the garbage collector."""
+        self.is_open = False
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
         self._checkpoints.start_generation(self.generation + 1)
 
     def handle_message(self, worker: Worker, message: Any, payload: Buffer) -> None:
-        """Ids are never reused, so the messages of an earlier step match nothing here."""
+        """Ids are never reused, so the messages of another step match nothing here."""
         link = worker.link
         match message:
             case messages.Sum():
@@ -161,39 +169,66 @@ class PoolStep:
         if audit.has_mismatch or audit.list_complete():
             self._pool.reconcile_soon()
 
-    def conclude_assignments(self) -> None:
-        """Deliver the totals that are beyond doubt, and compute the rejected ones again."""
-        self.auditor.conclude_audits()
+    def list_servers(self) -> set[Worker]:
+        """Return the workers that hold weights or sums for others."""
+        servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
+        return servers.union(self.topology.aggregators.values())
+
+    def list_bound_workers(self) -> set[Worker]:
+        """Return the workers that cannot leave this step without a loss of its work."""
+        tasks = self.scheduler.iterate_tasks()
+        return self.list_servers().union(t.role.worker for t in tasks if t.role and t.needed)
+
+    def remove_ended_work(self) -> None:
+        """Afterwards every task lacks a chunk, and every attempt has a ready worker."""
+        for task in [task for task in self.scheduler.iterate_tasks() if not task.missing]:
+            self.scheduler.remove_task(task)
+        self.scheduler.remove_lost_attempts()
+
+    def update_members(self, bypassing: Collection[Worker]) -> None:
+        workers = self._pool.manager.ready
+        self._members = [worker for worker in workers if worker.generation == self.generation]
+        self.topology.update_workers(workers, self._members, bypassing)
+
+    def restart_rejected_assignments(self) -> None:
         for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:
             self._restart_assignment(assignment)
-        self._deliveries.update_hold(may_release=True)
+
+    def deliver_totals(self) -> None:
+        """Deliver those that are beyond doubt."""
         for assignment in list(self.scheduler.assignments):
             if gradient_indices := self._get_deliverable(assignment):
                 self._deliver_totals(assignment, gradient_indices)
 
     def place_attempts(self) -> None:
-        """A task needs the chunks that no server holds. Audits follow the new attempts."""
-        self.groups.update_needs()
-        servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
-        servers.update(self._pool.topology.aggregators.values())
+        """Audits follow the new attempts."""
+        servers = self.list_servers()
         self.dispatcher.dispatch_tasks(servers)
         if self.auditor.start_repetitions():
             self.dispatcher.dispatch_tasks(servers)
 
-    def place_transfers(self) -> None:
-        """Choose the routes of sums and boundaries for the attempts as they now are."""
+    def place_transfers(self) -> dict[Transfer, Backlog]:
+        """Choose the routes of weights, sums and boundaries, and return the flows' backlogs."""
         scheduler, tasks = self.scheduler, list(self.scheduler.iterate_tasks())
         self.groups.route_tasks()
         self.collector.update_inputs(scheduler.assignments)
-        assign_holders(self._context, self._pool.topology, tasks, scheduler.running)
+        assign_holders(self._context, self.topology, tasks, self._pool.estimator.running)
         self.has_queued_tasks = bool(scheduler.list_queued())
         self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
+        self.relays.update_workers(self._members)
+        weights = self.relays.iterate_transfers(self.generation, self.weights.store.held_mask)
+        return dict([*weights, *self.groups.iterate_transfers()])
+
+    def build_roles(self, is_preloading: bool) -> dict[Worker, StepRoles]:
+        """With `is_preloading`, the members fetch the weights even without an assignment."""
+        loads_weights = is_preloading or bool(self.shard_count)
+        return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
     def _add_assignment(
         self, indices: range, tokens: NDArray[np.int32], gradient_indices: int
     ) -> None:
         create_id = self._context.create_id
-        assignment = Assignment(create_id(), indices, tokens, gradient_indices)
+        assignment = Assignment(create_id(), indices, tokens, gradient_indices, self.step_id.step)
         assignment.tasks.append(
             Task(
                 input_id=create_id(),
@@ -221,7 +256,7 @@ class PoolStep:
     def _restart_assignment(self, assignment: Assignment) -> None:
         """Compute the undelivered sums again. An accusation retracts the others."""
         if assignment in self.scheduler.assignments:
-            self._context.record_event("assignment_restart")
+            self.context.record_event("assignment_restart")
             self._remove_assignment(assignment)
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
 
@@ -239,11 +274,11 @@ class PoolStep:
         task.set_checkpoint_holders(())
         task.lineage_id = self._context.create_id()
         if failure.shard is None:
-            self._context.record_event("error", worker)
+            self.context.record_event("error", worker)
             self._pool.manager.launches.report_error(worker.name, failure.detail, was_ready=True)
             self._pool.manager.remove_worker(worker)
             return
-        self._context.record_event("range_error", worker, shard=failure.shard)
+        self.context.record_event("range_error", worker, shard=failure.shard)
         self.auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
         self._deliveries.update_hold()
 
@@ -266,7 +301,7 @@ class PoolStep:
         return self.auditor.get_deliverable(assignment)
 
     def _stream_totals(self, assignment: Assignment) -> None:
-        """The last totals are left to `_conclude_assignments`."""
+        """The last totals are left to `deliver_totals`."""
         self._deliveries.update_hold()
         if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
             self._deliver_totals(assignment, gradient_indices)
@@ -279,7 +314,7 @@ class PoolStep:
         assignment.undelivered &= ~gradient_indices
         self.auditor.record_delivery(assignment, gradient_indices)
         if not assignment.undelivered:
-            self._context.record_event("pool_done", shards=len(assignment.indices))
+            self.context.record_event("pool_done", shards=len(assignment.indices))
             self._remove_assignment(assignment)
         for total in totals:
             self._pool.listener.handle_pool_sum(total)

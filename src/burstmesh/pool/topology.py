@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.probes import Probes
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Node
@@ -14,15 +13,21 @@ MAX_DIRECT_WORKERS = 16
 
 
 class Topology:
+    """Belongs to one open step at a time, and gives roles only to that step's members."""
+
     def __init__(
-        self, context: PoolContext, estimator: Estimator, probes: Probes, peer_beacon: str
+        self,
+        context: PoolContext,
+        estimator: Estimator,
+        reachability: Reachability,
+        peer_beacon: str,
     ) -> None:
         self.servers: dict[Worker, None] = {}
         """The workers that may relay, reduce and hold checkpoints."""
         self.aggregators: dict[str, Worker] = {}
         """For each memory domain with several workers, the one that fetches weights and sums."""
         self._peer_domain = peer_beacon
-        self.reachability = Reachability(context, estimator, probes)
+        self.reachability = reachability
         self._context = context
         self._estimator = estimator
         self._worker_counts: Counter[str] = Counter()
@@ -35,17 +40,15 @@ class Topology:
     def update_workers(
         self,
         workers: Collection[Worker],
-        running: Collection[Worker],
+        step_members: Collection[Worker],
         bypassing: Collection[Worker],
     ) -> None:
         """`bypassing` are the workers that must not depend on other workers."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
         self._workers = workers
-        if self._context.config.topology != "direct":
-            self.reachability.update_workers(workers)
-        self.dedicated_aggregators = [w for w in workers if w.registration.is_aggregator]
+        self.dedicated_aggregators = [w for w in step_members if w.registration.is_aggregator]
         can_serve = self._estimator.can_serve
-        self.servers = {w: None for w in workers if can_serve(w) and not self.is_direct(w)}
+        self.servers = {w: None for w in step_members if can_serve(w) and not self.is_direct(w)}
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
         for worker in self.servers:
             if self._worker_counts[worker.memory_domain] > 1 and worker.registration.local_address:
@@ -60,7 +63,7 @@ class Topology:
                     key=lambda w: (
                         self._count_reusable_chunks(w),
                         w.registration.is_aggregator,
-                        w not in running,
+                        w not in self._estimator.running,
                     ),
                 )
             self.aggregators[host] = current
@@ -95,6 +98,16 @@ class Topology:
 
     def is_beside_peer(self, worker: Worker) -> bool:
         return worker.memory_domain == self._peer_domain
+
+    def maps_peer_weights(self, worker: Worker) -> bool:
+        return self.is_beside_peer(worker) and self._context.config.topology != "relayed"
+
+    def list_supplied_domains(self) -> set[str]:
+        """Return those in which the peer or an aggregator process holds the step's weights."""
+        domains = {h for h, w in self.aggregators.items() if w.registration.is_aggregator}
+        return domains | (
+            {self._peer_domain} if self._context.config.topology != "relayed" else set()
+        )
 
     def is_direct(self, worker: Worker) -> bool:
         """Return whether `worker` exchanges weights and sums with the peer only."""

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Literal
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -67,15 +68,9 @@ class UsageMeter:
         """By recent step. After a retraction, the pool delivers a step's shards again."""
         self._sampled_at = context.runtime.get_time()
         self._held_since: dict[CpuSet, float] = {}
-        self._accounts: defaultdict[int, _Account] = defaultdict(_Account)
-        """By the role id of this generation's attempts."""
-        self._latest_accounts: dict[Worker, _Account] = {}
+        self._accounts: WeakKeyDictionary[Attempt, _Account] = WeakKeyDictionary()
+        self._latest_accounts: WeakKeyDictionary[Worker, _Account] = WeakKeyDictionary()
         self._end: tuple[float, PoolEnd] | None = None
-
-    def start_generation(self) -> None:
-        self._accounts.clear()
-        ready = self._manager.ready
-        self._latest_accounts = {w: a for w, a in self._latest_accounts.items() if w in ready}
 
     def sample_cores(self) -> float:
         """Add the time since the last call, and return the core count. Call it before changes."""
@@ -94,13 +89,12 @@ class UsageMeter:
         end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
         return PoolUsage(core_count, totals, end)
 
-    def handle_report(self, worker: Worker, report: Report, scheduler: Scheduler) -> None:
-        """Call this while `worker.report` is still the previous report."""
+    def handle_report(self, worker: Worker, report: Report, attempts: Sequence[Attempt]) -> None:
+        """`attempts` are those in `report`. `worker.report` must still be the previous one."""
         if not worker.report.compute_cpu_s + worker.report.transfer_cpu_s:
             self._add_start_up(worker.cpu_set, report.compute_cpu_s + report.transfer_cpu_s)
-        role_ids = [r.role_id for r in report.attempts if r.role_id in scheduler.attempts]
-        if role_ids:
-            self._latest_accounts[worker] = self._accounts[max(role_ids)]
+        if latest := max(attempts, key=lambda attempt: attempt.role_id, default=None):
+            self._latest_accounts[worker] = self._accounts.setdefault(latest, _Account())
         canary_s = max(0.0, report.canary_cpu_s - worker.report.canary_cpu_s)
         compute_s = max(0.0, report.compute_cpu_s - worker.report.compute_cpu_s - canary_s)
         self._repeated_s += canary_s
@@ -115,9 +109,9 @@ class UsageMeter:
         """Call this before the scheduler ends the assignment's attempts."""
         attempts = [a for a in scheduler.attempts.values() if a.task.assignment is assignment]
         shares = {} if assignment.undelivered else get_useful_shares(attempts)
-        new_shards = self._add_delivery(assignment.indices) if shares else set()
+        new_shards = self._add_delivery(assignment.step, assignment.indices) if shares else set()
         for attempt in attempts:
-            account, indices = self._accounts[attempt.role_id], attempt.task.indices
+            account, indices = self._accounts.setdefault(attempt, _Account()), attempt.task.indices
             new_share = len(new_shards.intersection(indices)) / len(indices)
             account.useful_share = shares.get(attempt, 0.0) * new_share
             self._settle_account(account)
@@ -125,11 +119,10 @@ class UsageMeter:
             self._shard_count += len(new_shards)
             context, running = self._context, set(scheduler.running.values())
             delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
-            self._end = (context.runtime.get_time(), PoolEnd(context.step_id.step, 0.0, *delay))
+            self._end = (context.runtime.get_time(), PoolEnd(assignment.step, 0.0, *delay))
 
-    def _add_delivery(self, indices: range) -> set[int]:
-        """Return the shards among `indices` that the pool had not delivered for this step."""
-        step = self._context.step_id.step
+    def _add_delivery(self, step: int, indices: range) -> set[int]:
+        """Return the shards among `indices` that the pool had not delivered for `step`."""
         self._delivered_shards = {s: d for s, d in self._delivered_shards.items() if s >= step - 2}
         delivered = self._delivered_shards.setdefault(step, set())
         new_shards = set(indices) - delivered

@@ -60,6 +60,8 @@ _SIZE_MARGIN = 1.25
 usual size, so requests for that would take most of a worker's budget."""
 _MAX_BACKLOG_BYTES = 256 << 20
 """Addends wait for one merge of all of them, which is cheapest, up to this size."""
+_MAX_EARLY_OFFERS = 4096
+"""An offer may precede its node by a round trip. The oldest ones are for nodes that have ended."""
 MAX_OPEN_SHARE = 0.8
 """The part of the budget that the accumulators of open nodes should not exceed."""
 
@@ -200,13 +202,8 @@ class Reducer:
                 self.handle_offer(*early_offer)
             self._request_from(node, source)
 
-    def retain_nodes(self, node_ids: Sequence[int], generation: int) -> None:
-        """Drop all other nodes, and the offers from before `generation`."""
-        self._early_offers = {
-            key: entry
-            for key, entry in self._early_offers.items()
-            if entry[1].generation >= generation
-        }
+    def retain_nodes(self, node_ids: Sequence[int]) -> None:
+        """Drop all other nodes."""
         for node in [node for node in self._nodes.values() if node.node_id not in node_ids]:
             self.set_node(node.node_id, node.step_id, ChunkSet(), ())
             del self._nodes[node.node_id]
@@ -227,6 +224,8 @@ class Reducer:
             known = self._early_offers.get((offer.node_id, offer.input_id))
             if not known or known[1].version < offer.version:
                 self._early_offers[offer.node_id, offer.input_id] = (link, offer)
+            if len(self._early_offers) > _MAX_EARLY_OFFERS:
+                del self._early_offers[next(iter(self._early_offers))]
         elif source.version < offer.version:
             self._unbind_input(source)
             source.link, source.version = link, offer.version

@@ -284,7 +284,7 @@ class WorkerStateMachine:
         role_ids = [source.role_id for source in sources]
         self.step.retain_attempts(role_ids)
         self.outbox.retain_sources(role_ids)
-        self._reducer.retain_nodes(role_ids, state.generation)
+        self._reducer.retain_nodes(role_ids)
         is_new_generation = state.generation != self.step.generation
         if is_new_generation:
             self._open_step(state)

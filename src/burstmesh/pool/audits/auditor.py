@@ -10,7 +10,7 @@ Two results of the peer's machine are one vote against another host: see `TieBre
 """
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
@@ -42,6 +42,14 @@ class AuditState:
     norms: NormHistory = field(default_factory=NormHistory)
     sample: Audit | None = None
     """The background sample, which has a copy of the weights."""
+    sample_auditor: "Auditor | None" = None
+    """That of the sample's step while the pool has it, and then that of a later one."""
+
+    def update_verifier(self, auditors: Iterable["Auditor"]) -> None:
+        """Give it the first audit that one of `auditors` requires, or else the sample."""
+        required = next((a.awaited_audit for a in auditors if a.awaited_audit), None)
+        sample = self.sample if self.sample and not self.sample.list_complete() else None
+        self.verifier.set_audit(required or sample, is_urgent=bool(required))
 
 
 @dataclass(eq=False)
@@ -63,9 +71,12 @@ class Auditor:
         on_divergence: Callable[[Assignment, str], None],
         on_peer_fault: Callable[[str], None],
     ) -> None:
+        self.awaited_audit: Audit | None = None
+        """The most urgent of those that need the verifier."""
         self._context = context
         self._manager = manager
         self._scheduler = scheduler
+        self._step = scheduler.step
         self._weights = weights
         self._shared = shared
         self._verifier = shared.verifier
@@ -74,13 +85,13 @@ class Auditor:
         self._open: dict[Assignment, _AssignmentAudits] = {}
 
     def add_assignment(self, assignment: Assignment) -> None:
-        norms = self._shared.norms.create_reference(self._context.step_id.step)
+        norms = self._shared.norms.create_reference(assignment.step)
         self._open[assignment] = _AssignmentAudits(norms)
 
     def remove_assignment(self, assignment: Assignment) -> None:
         state = self._open.pop(assignment)
         if not assignment.undelivered:
-            self._shared.norms.add_medians(self._context.step_id.step, state.norms.medians)
+            self._shared.norms.add_medians(assignment.step, state.norms.medians)
         for audit in state.audits.values():
             audit.original.is_complete = True
             if audit.is_disputed:
@@ -93,7 +104,7 @@ class Auditor:
                 self._verifier.set_audit(None)
 
     def drop_sample(self) -> None:
-        if self._shared.sample:
+        if self._shared.sample and self._shared.sample_auditor is self:
             self._drop_audit(self._shared.sample)
 
     def has_doubt(self) -> bool:
@@ -121,7 +132,7 @@ class Auditor:
             for worker in (audit.workers if gradient_indices & audit.original_chunks else ())
             if gradient_indices & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
         )
-        self._shared.deliveries.add_workers(self._context.step_id.step, workers)
+        self._shared.deliveries.add_workers(assignment.step, workers)
 
     def find_awaited_audit(self) -> tuple[Audit, str] | None:
         """Return an audit that delays a complete result, and the reason for it."""
@@ -230,21 +241,17 @@ class Auditor:
             elif not audit.task:
                 fields = (audit.assignment, audit.indices, audit.list_parties())
                 audit.task, has_added = self._scheduler.add_audit_task(*fields), True
-        sample = (
-            self._shared.sample
-            if self._shared.sample and not self._shared.sample.list_complete()
-            else None
-        )
         has_suspect, current = self._manager.ledger.has_suspect, self._verifier.audit
         queue.sort(key=lambda a: (not a.is_disputed, not has_suspect(a.workers), a is not current))
-        self._verifier.set_audit(queue[0] if queue else sample, is_urgent=bool(queue))
+        self.awaited_audit = queue[0] if queue else None
         return has_added
 
     def _iterate_audits(self) -> Iterator[Audit]:
         for state in self._open.values():
             yield from state.audits.values()
-        if self._shared.sample and self._shared.sample.assignment not in self._open:
-            yield self._shared.sample
+        sample = self._shared.sample
+        if sample and self._shared.sample_auditor is self and sample.assignment not in self._open:
+            yield sample
 
     def _list_comparable_chunks(self, gradient_index: int) -> list[int]:
         """In the first and last stage, a shard's tokens decide which chunks are large."""
@@ -261,7 +268,7 @@ class Auditor:
         if not (audit := audits.get(indices)):
             attempt_input = assignment.build_input(context, indices, (), context.create_id())
             is_exact = context.run.model.engine == "native"
-            fields = (context.step_id, context.generation, attempt_input, is_exact)
+            fields = (self._step.step_id, self._step.generation, attempt_input, is_exact)
             audit = audits[indices] = Audit(assignment, indices, *fields)
         for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
             audit.workers[worker] = None
@@ -326,13 +333,18 @@ class Auditor:
             return
         audits = [audit for audit in self._open[assignment].audits.values() if audit.lineages]
         if context.run.model.family == "custom":  # No canary runs its code on real values.
-            for audit in self._shared.rotation.choose_samples(audits, shard_count, len(audits)):
+            for audit in self._shared.rotation.choose_samples(
+                audits, assignment.step, shard_count, len(audits)
+            ):
                 audit.reason = "it is a sample of a custom model"
             return
         limit = int(self._weights.has_all_chunks and not self._shared.sample)
-        for audit in self._shared.rotation.choose_samples(audits, shard_count, limit):
+        for audit in self._shared.rotation.choose_samples(
+            audits, assignment.step, shard_count, limit
+        ):
             if not self._find_reason(audit):
                 audit.generation, self._shared.sample = self._weights.copy_weights(), audit
+                self._shared.sample_auditor = self
 
     def _remove_task(self, audit: Audit) -> None:
         if audit.task and audit.task in audit.assignment.audits:
@@ -342,7 +354,7 @@ class Auditor:
     def _drop_audit(self, audit: Audit) -> None:
         """The hosts of an undecided dispute stay suspect."""
         if audit is self._shared.sample:
-            self._shared.sample, audit.generation = None, self._context.generation
+            self._shared.sample, audit.generation = None, self._step.generation
         if audit is self._verifier.audit:
             self._verifier.set_audit(None)
         if audit.is_disputed and audit.assignment not in self._open:
@@ -353,7 +365,7 @@ class Auditor:
         is_certain = audit.is_exact or (audit.original.is_complete and audit.list_complete())
         if is_certain and not audit.is_mismatch_logged:
             audit.is_mismatch_logged, worker = True, list(audit.workers)[-1]
-            self._context.record_event("audit_mismatch", worker)
+            self._context.record_event("audit_mismatch", worker, audit.step_id.step)
             results = (audit.original, *audit.repetitions.values())
             names = " and ".join(dict.fromkeys(_describe_source(audit, r) for r in results))
             logger.warning("step %d: the results of %s differ", audit.step_id.step, names)

@@ -26,7 +26,9 @@ class SampleRotation:
         """The same by failure domain. Machine ids last only as long as a pilot and the peer."""
         self._saved_at = -math.inf
 
-    def choose_samples(self, audits: Iterable[Audit], shard_count: int, limit: int) -> list[Audit]:
+    def choose_samples(
+        self, audits: Iterable[Audit], step: int, shard_count: int, limit: int
+    ) -> list[Audit]:
         """Return at most `limit` of an assignment's `audits`, which have `shard_count` shards.
 
         The credit paces the samples. A machine whose turn has passed needs none, since it may have
@@ -35,7 +37,7 @@ class SampleRotation:
         if not (rate := self._context.config.audit_fraction * shard_count):
             return []
         self._credit_shards = min(self._credit_shards + rate, 1 + rate)
-        step, candidates = self._context.step_id.step, dict[tuple[str, bool], list[Audit]]()
+        candidates: dict[tuple[str, bool], list[Audit]] = {}
         for audit in sorted(audits, key=lambda audit: (len(audit.workers), len(audit.indices))):
             worker = audit.lineages[max(audit.lineages)][0]
             candidates.setdefault(self._add_machine(worker, audit), []).append(audit)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from burstmesh.errors import check_invariant
-from burstmesh.pool.context import PoolContext
+from burstmesh.pool.context import StepContext
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.training.codec import get_max_packed_bytes
@@ -23,21 +23,21 @@ class Collector:
 
     def __init__(
         self,
-        context: PoolContext,
+        step: StepContext,
         groups: ReductionGroups,
         verifier: WeightVerifier,
         on_acknowledged: Callable[[Task | Node], None],
         on_total: Callable[[Assignment, int, SummarizedPartial], None],
         on_mismatch: Callable[[Assignment, SumMismatch], None],
     ) -> None:
-        runtime = context.runtime
+        context, runtime = step.pool, step.pool.runtime
         gradient_bytes = sum(get_max_packed_bytes(chunk.size) for chunk in context.chunks)
         requests = DeferredCall(runtime, lambda: self.reducer.request_sums())
         self._budget = SumBudget(2 * gradient_bytes + _REQUEST_BYTES, requests.schedule)
         self.reducer: Reducer = Reducer(
             runtime, context.chunks, self._budget, self, verifier.store.memory
         )
-        self._context = context
+        self._step = step
         self._groups = groups
         self._on_acknowledged = on_acknowledged
         self._on_total = on_total
@@ -48,7 +48,7 @@ class Collector:
 
     def update_inputs(self, assignments: list[Assignment]) -> None:
         """Call this in the same event as any change of the tasks or their groups."""
-        context, nodes = self._context, self._groups.list_nodes()
+        nodes = self._groups.list_nodes()
         self._assignments, self._inputs = {a.node_id: a for a in assignments}, {}
         for assignment in assignments:
             sources: list[Task | Node] = [task for task in assignment.tasks if not task.parents]
@@ -56,11 +56,11 @@ class Collector:
             self._inputs |= {source.input_id: source for source in sources}
             specs = [InputSpec(s.input_id, s.shards, ChunkSet(s.missing)) for s in sources]
             missing = ChunkSet(assignment.undelivered)
-            self.reducer.set_node(assignment.node_id, context.step_id, missing, specs)
+            self.reducer.set_node(assignment.node_id, self._step.step_id, missing, specs)
 
     def remove_assignment(self, assignment: Assignment) -> None:
         self._assignments.pop(assignment.node_id, None)
-        self.reducer.retain_nodes(list(self._assignments), self._context.generation)
+        self.reducer.retain_nodes(list(self._assignments))
 
     def handle_addend(self, input_id: int, gradient_index: int, shards: ShardSet) -> None:
         source = self._inputs[input_id]

@@ -59,9 +59,10 @@ class ReductionGroups:
         self._topology = topology
         self._estimator = estimator
         self._scheduler = scheduler
+        self._step = scheduler.step
         self._groups: dict[Node, ReductionGroup] = {}
         """The group of each node. An open total has one of its own."""
-        self._policy = TotalPolicy(context, topology, estimator, replace_worker)
+        self._policy = TotalPolicy(scheduler.step, topology, estimator, replace_worker)
 
     def list_nodes(self) -> list[Node]:
         return list(self._groups)
@@ -88,7 +89,7 @@ class ReductionGroups:
         self._link_tasks()
         for node in self._groups:
             if node.role and not self._topology.can_hold(node, node.role.worker):
-                self._context.record_event("reducer_replaced", node.role.worker)
+                self._step.record_event("reducer_replaced", node.role.worker)
                 node.role = None
         self._compute_needs()
         self._drop_lost_totals()
@@ -123,7 +124,7 @@ class ReductionGroups:
         for assignment in self._scheduler.assignments:
             self._route_new_tasks(assignment)
         for is_last in (False, True):  # New trees follow what is now known about reachability.
-            placement = Placement(self._topology, self.list_nodes(), self._scheduler.running)
+            placement = Placement(self._topology, self.list_nodes(), self._estimator.running)
             for group in dict.fromkeys(self._groups.values()):
                 if not all(self._place_node(node, placement) for node in group.nodes):
                     totals = self._dissolve_group(group, "no_reducer", is_direct=is_last)
@@ -259,7 +260,7 @@ class ReductionGroups:
         return has_threads and not (task.parents or task.is_direct)
 
     def _form_group(self, tasks: list[Task], totals: Sequence[Node] = ()) -> None:
-        running = self._scheduler.running
+        running = self._estimator.running
         if nodes := build_trees(
             self._context, self._topology, tasks, running, self._groups, totals
         ):
@@ -269,7 +270,7 @@ class ReductionGroups:
                 members += total.list_tasks()
             group = ReductionGroup(nodes, members, self._context.get_time())
             self._groups |= dict.fromkeys(nodes, group)
-            self._context.record_event("group", tasks=len(members), nodes=len(nodes))
+            self._step.record_event("group", tasks=len(members), nodes=len(nodes))
 
     def _divide_if_late(self, group: ReductionGroup) -> None:
         states: defaultdict[str, list[Task]] = defaultdict(list)
@@ -324,7 +325,7 @@ class ReductionGroups:
         return _MAX_WAIT * estimator.median_task_duration_s * group_count + estimator.timeout_s
 
     def _detach_tasks(self, group: ReductionGroup, tasks: list[Task]) -> None:
-        self._context.record_event("group_divided", cause="detached_tasks")
+        self._step.record_event("group_divided", cause="detached_tasks")
         group.acknowledged_at = self._context.get_time()
         for task in tasks:
             task.parents[0].detached_shards |= task.shards
@@ -336,9 +337,7 @@ class ReductionGroups:
 
         Return the totals that need a new group. `group.tasks` keeps the tasks outside totals.
         """
-        self._context.record_event(
-            "group_dissolved" if is_direct else "group_divided", cause=reason
-        )
+        self._step.record_event("group_dissolved" if is_direct else "group_divided", cause=reason)
         totals = [
             node
             for node in group.nodes
@@ -373,7 +372,7 @@ class ReductionGroups:
 
     def _place_node(self, node: Node, placement: Placement) -> bool:
         if node.role and not placement.is_reachable(node, node.role.worker):
-            self._context.record_event("reducer_replaced", node.role.worker)
+            self._step.record_event("reducer_replaced", node.role.worker)
             node.role = None
         if node.needed and not node.role:
             if (worker := placement.choose_worker(node)) is None:

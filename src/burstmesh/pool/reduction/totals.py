@@ -11,7 +11,7 @@ node requests only the chunks that it lacks, so no shard is added twice.
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.context import StepContext, Worker
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.pool.topology import Topology
@@ -29,12 +29,12 @@ class TotalPolicy:
 
     def __init__(
         self,
-        context: PoolContext,
+        step: StepContext,
         topology: Topology,
         estimator: Estimator,
         replace_worker: Callable[[Worker], bool],
     ) -> None:
-        self._context = context
+        self._context, self._step = step.pool, step
         self._topology = topology
         self._estimator = estimator
         self._replace_worker = replace_worker
@@ -82,11 +82,11 @@ class TotalPolicy:
 
     def handle_loss(self, total: Node) -> None:
         self._lost_shard_counts[total.assignment] += total.released_shard_count
-        self._context.record_event("total_lost", shards=total.released_shard_count)
+        self._step.record_event("total_lost", shards=total.released_shard_count)
 
     def handle_flush(self, assignment: Assignment, cause: str) -> None:
         del self._deadlines[assignment], self._computing_at[assignment]
-        self._context.record_event("totals_flushed", cause=cause)
+        self._step.record_event("totals_flushed", cause=cause)
 
     def find_flush_cause(self, totals: Sequence[Node]) -> str | None:
         """Return why the open `totals` of one assignment can wait no longer, if they cannot."""
@@ -97,7 +97,7 @@ class TotalPolicy:
         if states - {"finished"} or assignment not in self._computing_at:
             self._computing_at[assignment] = now
         reports = (total.role.worker.report for total in totals if total.role)
-        generation = self._context.generation
+        generation = self._step.generation
         self._lacks_memory |= "blocked" in states or any(
             report.has_full_total and report.generation == generation for report in reports
         )

@@ -9,7 +9,6 @@ from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.threads import SERIAL_FRACTION, get_speedup
-from burstmesh.pool.sources import Attempt
 from burstmesh.transfer.messages import MAX_TOKEN_BYTES, CpuSet
 
 
@@ -29,13 +28,16 @@ def get_task_limits(context: PoolContext) -> TaskLimits:
 
 
 class CpuSetState:
-    """A snapshot. `idle_delays` has what each idle worker of the pool loses before it computes."""
+    """A snapshot for `step`, to which the attempts of a later step yield their cores.
+
+    `idle_delays` has what each idle worker of the pool loses before it computes.
+    """
 
     def __init__(
         self,
         estimator: Estimator,
         workers: list[Worker],
-        running: Mapping[Worker, Attempt],
+        step: int,
         idle_delays: Mapping[Worker, float],
     ) -> None:
         cpu_set = self.cpu_set = workers[0].cpu_set
@@ -47,9 +49,12 @@ class CpuSetState:
         self.core_count = min(cpu_set.core_count, len(workers) * max_threads)
         self.shard_s = min(map(estimator.estimate_shard_s, workers))
         self.link_delay_s = min(map(estimator.get_link_delay_s, workers))
-        works = estimator.get_remaining_works(cpu_set)
+        works, running = estimator.get_remaining_works(cpu_set, step), estimator.running
+        steps = [running[worker].step for worker in workers if worker in running]
         # A blocked attempt waits for a link, which further attempts would only load more.
-        self.attempt_count = sum(worker in running for worker in workers)
+        self.attempt_count = sum(other <= step for other in steps)
+        self.later_attempt_count = len(steps) - self.attempt_count
+        self._has_earlier_attempts = min(steps, default=step) < step
         self.work = sum(works.values())
         threads_each = max(1, self.core_count / len(workers))
         self._speedup = self.core_count / threads_each * get_speedup(threads_each)
@@ -63,6 +68,11 @@ class CpuSetState:
             ),
             default=self.single_shard_s,
         )
+
+    @property
+    def has_free_cores(self) -> bool:
+        """Whether half of them have no attempt of any step."""
+        return 2 * (self.attempt_count + self.later_attempt_count) <= self.core_count
 
     @property
     def shards_per_s(self) -> float:
@@ -88,9 +98,10 @@ class CpuSetState:
         """
         size = max(1, min(limits.preferred, int((shard_count + self.work) / self.core_count)))
         free_count = max(0, self.core_count - self.attempt_count)
-        is_last = is_urgent or shard_count < (free_count + self.core_count) * size
+        is_remainder = shard_count < (free_count + self.core_count) * size
+        is_last = is_urgent or (is_remainder and not self._has_earlier_attempts)
         task_count = min(len(self.idle), math.ceil(shard_count / size) if is_last else free_count)
-        if is_last and not self.attempt_count:
+        if is_last and not (self.attempt_count or self.later_attempt_count):
             size = limits.largest if task_count == self._worker_count else limits.preferred
         total = min(shard_count, task_count * size)
         return [len(range(index, total, task_count)) for index in range(task_count)]
@@ -112,11 +123,11 @@ class CpuSetState:
 def create_states(
     estimator: Estimator,
     workers: Iterable[Worker],
-    running: Mapping[Worker, Attempt],
+    step: int,
     idle_delays: Mapping[Worker, float],
 ) -> list[CpuSetState]:
     members: defaultdict[CpuSet, list[Worker]] = defaultdict(list)
     for worker in workers:
         if not estimator.is_silent(worker):
             members[worker.cpu_set].append(worker)
-    return [CpuSetState(estimator, group, running, idle_delays) for group in members.values()]
+    return [CpuSetState(estimator, group, step, idle_delays) for group in members.values()]

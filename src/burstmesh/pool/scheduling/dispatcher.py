@@ -1,4 +1,4 @@
-"""Decides which CPU set computes each shard, when an attempt moves, and who gets idle cores.
+"""Decides which CPU set computes each shard of one step, and when an attempt moves.
 
 Open shards stay in one queue, and are divided again whenever a worker could start one. One rule
 for moves covers stragglers, silent and hung workers, and slow links.
@@ -17,7 +17,6 @@ from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_t
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.ranking import CpuSetRanking
 from burstmesh.pool.scheduling.scheduler import Scheduler
-from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.workers import WorkerManager
 
@@ -49,6 +48,7 @@ class Dispatcher:
         self._manager = manager
         self._estimator = estimator
         self._scheduler = scheduler
+        self._step = scheduler.step
         self._servers: Collection[Worker] = ()
         self._median_remaining_s: float | None = None
         """Of the running attempts, once the current dispatch has needed it."""
@@ -66,13 +66,10 @@ class Dispatcher:
             )
         if self._move_late_attempts(ranking) and scheduler.list_queued():
             self._start_queued()
-        self._assign_threads(
-            is_last_round=all(t.lost_workers or t.is_audit for t in scheduler.list_queued())
-        )
 
     def estimate_capacity(self) -> tuple[int, Throughput | None]:
         """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
-        states = self._create_states()
+        states = self._create_states(self._manager.list_computing())
         core_count = sum(state.core_count for state in states)
         if not (states and self._estimator.median_shard_s):
             return core_count, None
@@ -83,7 +80,7 @@ class Dispatcher:
 
     def estimate_remaining_s(self) -> float:
         """Return the time until every task is computed. It is infinite if one has no worker."""
-        scheduler, states = self._scheduler, self._create_states()
+        scheduler, states = self._scheduler, self._create_states(self._manager.list_computing())
         if not states:
             return math.inf
         # An attempt that is far later than a retry would be is about to move.
@@ -105,13 +102,13 @@ class Dispatcher:
         holders = scheduler.list_releasable()
         delays = {
             worker: estimator.estimate_start_s(worker)
-            + (worker in self._servers or worker in holders)
+            + (worker in self._servers or scheduler.holds_open_sums(worker))
             * _SERVER_DELAY
             * estimator.estimate_shard_s(worker)
             for worker in (*scheduler.list_idle(), *holders)
         }
-        workers = self._manager.list_computing() if workers is None else workers
-        return create_states(estimator, workers, scheduler.running, delays)
+        workers = scheduler.list_workers() if workers is None else workers
+        return create_states(estimator, workers, self._step.step_id.step, delays)
 
     def _start_queued(self) -> CpuSetRanking:
         """Return the states of the CPU sets afterwards."""
@@ -272,7 +269,7 @@ class Dispatcher:
             is_impaired = estimator.is_impaired(task.role)
             is_audit = task.is_audit and ranking.has_spare
             eligible = self._list_audit_spares(task) if is_audit else ranking.iterate_spares()
-            usable = (s for s in eligible if is_impaired or 2 * s.attempt_count <= s.core_count)
+            usable = (s for s in eligible if is_impaired or s.has_free_cores)
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if (
@@ -302,13 +299,13 @@ class Dispatcher:
         return has_moved
 
     def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:
-        self._context.record_event("move", attempt.worker, remaining_s=remaining_s)
+        self._step.record_event("move", attempt.worker, remaining_s=remaining_s)
         self._scheduler.fail_attempt(attempt)
         if previous := ranking.find_state(attempt.worker.cpu_set):
             ranking.remove_state(previous)
             workers = list(filter(self._manager.ready.__contains__, previous.workers))
             delays = {worker: previous.idle_delays[worker] for worker in previous.idle}
-            for state in create_states(self._estimator, workers, self._scheduler.running, delays):
+            for state in create_states(self._estimator, workers, self._step.step_id.step, delays):
                 ranking.update_state(state)
 
     def _find_supplied_spare(
@@ -335,7 +332,7 @@ class Dispatcher:
 
     def _estimate_weight_wait_s(self, worker: Worker, work: float) -> float:
         context, report = self._context, worker.report
-        if report.generation == context.generation and len(report.held_weights) == len(
+        if report.generation == self._step.generation and len(report.held_weights) == len(
             context.layout.chunks
         ):
             return 0.0
@@ -360,33 +357,6 @@ class Dispatcher:
             return math.inf  # The workers that have not reported yet may be as slow.
         launch_s = self._manager.launches.median_launch_s
         return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
-
-    def _assign_threads(self, is_last_round: bool) -> None:
-        estimator, running = self._estimator, self._scheduler.running
-        thread_counts: dict[Attempt, int] = {}
-        for cpu_set in dict.fromkeys(worker.cpu_set for worker in running):
-            attempts = estimator.get_remaining_works(cpu_set)
-            works, limits = list(attempts.values()), (cpu_set.core_count, estimator.max_threads)
-            counts = divide_threads(works, *limits)
-            indices = [
-                index
-                for index, attempt in enumerate(attempts)
-                if self._can_use_threads(attempt)
-                if not estimator.is_impaired(attempt)
-            ]
-            if is_last_round and indices:
-                retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]
-                prefer_late_attempts(works, counts, indices, *limits, retry_indices)
-            thread_counts |= zip(attempts, counts, strict=True)
-        for attempt in running.values():
-            attempt.thread_count = thread_counts.get(attempt, 1)
-
-    def _can_use_threads(self, attempt: Attempt) -> bool:
-        """A new attempt computes a report interval before its first report, if it has weights."""
-        report = attempt.worker.report
-        is_current = report.generation == self._context.generation
-        is_starting = attempt.report is None and is_current and not report.requested_weights
-        return is_starting or attempt.state == "computing" or not attempt.thread_count
 
 
 def _list_homes(task: Task) -> set[str]:

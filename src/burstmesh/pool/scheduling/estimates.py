@@ -79,6 +79,8 @@ class Estimator:
         """The median duration of a task. It grows in a step that lasts long, and so does every
         timeout that derives from it: no series of retries can keep one too short."""
         self.stuck_timeout_s = math.inf
+        self.running: dict[Worker, Attempt] = {}
+        """The attempts of all steps."""
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
         self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
@@ -92,7 +94,7 @@ class Estimator:
         """Caches `_estimate_speed`, which a reconciliation needs about 30 times a worker."""
         self._slow_aggregators: set[Worker] = set()
         self._running: defaultdict[CpuSet, dict[Attempt, None]] = defaultdict(dict)
-        self._works: dict[CpuSet, dict[Attempt, float]] = {}
+        self._works: defaultdict[CpuSet, dict[float, dict[Attempt, float]]] = defaultdict(dict)
         """Caches `get_remaining_works`."""
         self._durations: deque[float] = deque(maxlen=64)
         self._started_at = context.get_time()
@@ -184,22 +186,27 @@ class Estimator:
         }
 
     def add_attempt(self, attempt: Attempt) -> None:
+        self.running[attempt.worker] = attempt
         self._running[attempt.worker.cpu_set][attempt] = None
         self._works.pop(attempt.worker.cpu_set, None)
 
     def remove_attempt(self, attempt: Attempt) -> None:
         attempts = self._running[attempt.worker.cpu_set]
-        del attempts[attempt]
+        del attempts[attempt], self.running[attempt.worker]
         self._works.pop(attempt.worker.cpu_set, None)
         if not attempts:
             del self._running[attempt.worker.cpu_set]
 
-    def get_remaining_works(self, cpu_set: CpuSet) -> Mapping[Attempt, float]:
-        """Return the attempts that use the set's cores."""
-        if (works := self._works.get(cpu_set)) is None:
-            attempts = self._running.get(cpu_set, ())
-            works = {a: a.remaining_work for a in attempts if not self.is_throttled(a.worker)}
-            self._works[cpu_set] = works
+    def get_remaining_works(
+        self, cpu_set: CpuSet, last_step: float = math.inf
+    ) -> Mapping[Attempt, float]:
+        """Return the attempts that use the set's cores. Those after `last_step` yield to it."""
+        if (works := self._works[cpu_set].get(last_step)) is None:
+            works = self._works[cpu_set][last_step] = {
+                attempt: attempt.remaining_work
+                for attempt in self._running.get(cpu_set, ())
+                if attempt.step <= last_step and not self.is_throttled(attempt.worker)
+            }
         return works
 
     def set_link_delay(self, worker: Worker, delay_s: float, may_preload: bool = False) -> None:
@@ -344,7 +351,7 @@ class Estimator:
 
     def estimate_remaining_s(self, attempt: Attempt) -> float:
         worker, duration = attempt.worker, attempt.remaining_work
-        if attempt in (works := self.get_remaining_works(worker.cpu_set)):
+        if attempt in (works := self.get_remaining_works(worker.cpu_set, attempt.step)):
             core_count = worker.cpu_set.core_count
             duration = estimate_duration(duration, works.values(), core_count, self.max_threads)
         # A throttled lone worker needs seconds for its first report, and a move loses nothing yet.

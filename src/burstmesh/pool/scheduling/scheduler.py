@@ -1,10 +1,10 @@
-"""The tasks of a pool, and their attempts. `Dispatcher` decides when those start and move."""
+"""The tasks of one step, and their attempts. `Dispatcher` decides when those start and move."""
 
 import dataclasses
 import math
 from collections.abc import Collection, Iterator
 
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.context import StepContext, Worker
 from burstmesh.pool.domains import is_independent
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.work import WorkModel
@@ -14,17 +14,18 @@ from burstmesh.transfer.messages import Report
 
 
 class Scheduler:
-    def __init__(self, context: PoolContext, manager: WorkerManager, estimator: Estimator) -> None:
+    def __init__(self, step: StepContext, manager: WorkerManager, estimator: Estimator) -> None:
+        self.step = step
         self.assignments: list[Assignment] = []
         self.attempts: dict[int, Attempt] = {}
         """Every attempt of this generation by role id, ended ones included."""
         self.running: dict[Worker, Attempt] = {}
         self.finished: dict[Worker, Attempt] = {}
         """Each worker's latest one."""
-        self._context = context
+        self._context = step.pool
         self._manager = manager
         self._estimator = estimator
-        self._work = WorkModel(context)
+        self._work = WorkModel(step.pool)
 
     def iterate_tasks(self) -> Iterator[Task]:
         for assignment in self.assignments:
@@ -34,6 +35,11 @@ class Scheduler:
     def list_queued(self) -> list[Task]:
         return [t for t in self.iterate_tasks() if t.needed and not (t.role or t.has_failed)]
 
+    def list_workers(self) -> list[Worker]:
+        """Return the computing workers on the hosts that may compute this step."""
+        workers, domains = self._manager.list_computing(), self.step.memory_domains
+        return workers if domains is None else [w for w in workers if w.memory_domain in domains]
+
     def list_eligible(self, avoided_workers: Collection[Worker]) -> list[Worker]:
         """Return the workers that can check a result of `avoided_workers`.
 
@@ -41,10 +47,10 @@ class Scheduler:
         """
         manager, estimator = self._manager, self._estimator
         if not avoided_workers:
-            return manager.list_computing()
+            return self.list_workers()
         usable = [
             worker
-            for worker in manager.list_computing()
+            for worker in self.list_workers()
             if not (estimator.is_silent(worker) or estimator.get_link_delay_s(worker))
             and not (worker in avoided_workers or manager.ledger.is_suspect(worker))
         ]
@@ -117,6 +123,14 @@ class Scheduler:
             if task.role and task.role.worker not in self._manager.ready:
                 self.fail_attempt(task.role)
 
+    def release_workers(self, workers: Collection[Worker]) -> None:
+        """End the attempts of `workers`, which leave this step and drop its sums."""
+        for task in self.iterate_tasks():
+            if task.role and task.role.worker in workers:
+                if task.needed:
+                    self.fail_attempt(task.role)
+                self._end_attempt(task, "attempt")
+
     def cancel_insufficient_attempts(self) -> None:
         """End each attempt that skips chunks which have since been lost with a node."""
         for task in self.iterate_tasks():
@@ -126,11 +140,16 @@ class Scheduler:
     def list_idle(self) -> list[Worker]:
         return [
             worker
-            for worker in self._manager.list_computing()
-            if worker not in self.running
-            and (worker.report.is_available or self._holds_only_old_sums(worker.report))
+            for worker in self.list_workers()
+            if not (worker in self._estimator.running or worker in self.step.bound_workers)
+            and (worker.report.is_available or self._holds_only_other_sums(worker.report))
             and not self._estimator.is_silent(worker)
         ]
+
+    def holds_open_sums(self, worker: Worker) -> bool:
+        """Return whether a new attempt would make the idle `worker` drop sums of an open step."""
+        report = worker.report
+        return not report.is_available and report.generation in self._context.open_generations
 
     def estimate_remaining_s(self, task: Task) -> float:
         if not task.needed:
@@ -198,14 +217,14 @@ class Scheduler:
         self._estimator.add_attempt(attempt)
         if task.is_audit or task.lost_workers:
             name = "audit" if task.is_audit else "retry_part" if task.is_part else "retry"
-            self._context.record_event(name, worker)
+            self.step.record_event(name, worker)
         if attempt.checkpoint_sources and not (attempt.chunks & 1 or task.is_part):
-            self._context.record_event("resume", worker)
+            self.step.record_event("resume", worker)
 
-    def _holds_only_old_sums(self, report: Report) -> bool:
-        """The state that starts a new attempt also drops the sums of an earlier generation."""
+    def _holds_only_other_sums(self, report: Report) -> bool:
+        """The state that starts a new attempt also drops the sums of another generation."""
         is_finished = {attempt.state for attempt in report.attempts} == {"finished"}
-        return is_finished and report.generation < self._context.generation
+        return is_finished and report.generation != self.step.generation
 
     def _add_part(self, task: Task, indices: range, mask: int) -> Task:
         part = dataclasses.replace(
@@ -231,7 +250,7 @@ class Scheduler:
             return
         del self.running[worker]
         self._estimator.remove_attempt(attempt)
-        self._context.record_event(
+        self.step.record_event(
             event_name,
             worker,
             duration_s=self._context.get_time() - attempt.started_at,

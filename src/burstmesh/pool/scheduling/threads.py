@@ -35,6 +35,24 @@ def divide_threads(works: Sequence[float], core_count: int, max_threads: int) ->
     return counts
 
 
+def share_cores(
+    works: Sequence[float], demands: Sequence[int], core_count: int, max_threads: int
+) -> list[int]:
+    """Divide the cores between two steps. The first attempts are the older one's, with `demands`.
+
+    The newer step gets the remaining cores, and its least advanced attempts pause without one.
+    """
+    older, newer = works[: len(demands)], works[len(demands) :]
+    counts = [min(max(1, demand), max_threads) for demand in demands]
+    older_core_count = max(min(sum(counts), core_count), core_count - len(newer))
+    if older_core_count != sum(counts):
+        counts = divide_threads(older, older_core_count, max_threads)
+    if (free_count := core_count - sum(counts)) >= len(newer):
+        return counts + divide_threads(newer, free_count, max_threads)
+    computing = sorted(range(len(newer)), key=newer.__getitem__)[: max(0, free_count)]
+    return counts + [int(index in computing) for index in range(len(newer))]
+
+
 def prefer_late_attempts(
     works: Sequence[float],
     counts: list[int],

@@ -67,8 +67,9 @@ class RelayTrees:
         sources = (find_address(worker, s) if s else None for s in self._sources[worker])
         return WeightSpec(tuple(sources), self._stripes.get(worker))
 
-    def iterate_transfers(self, published: int) -> Iterator[tuple[Transfer, Backlog]]:
-        generation = self._context.generation
+    def iterate_transfers(
+        self, generation: int, published: int
+    ) -> Iterator[tuple[Transfer, Backlog]]:
         for worker, sources in self._sources.items():
             report = worker.report
             for stripe, source in enumerate(sources if report.generation == generation else ()):

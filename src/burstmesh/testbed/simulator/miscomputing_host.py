@@ -70,9 +70,9 @@ class MiscomputingHost:
     def _corrupt_values(self, values: NDArray[np.int64]) -> None:
         values[0] ^= 1 << 50 if self._kind == "outliers" else 1
 
-    def _allows_wrong_sum(self) -> bool:
+    def _allows_wrong_sum(self, step: int) -> bool:
         simulation = self._simulation
-        fraction, step = simulation.pool.context.config.audit_fraction, simulation.step_id.step
+        fraction = simulation.pool.context.config.audit_fraction
         if fraction == 1 or any(simulation.counters[name] for name in _EVIDENCE_EVENTS):
             return False
         self._first_wrong_step = self._first_wrong_step or step

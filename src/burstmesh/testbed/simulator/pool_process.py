@@ -103,4 +103,4 @@ def _serve_parent(simulation: PoolSimulation, connection: Connection) -> None:
                 simulation.draw_slow_workers()
         world.run_events(world.time + POLL_INTERVAL_S)
         connection.send((simulation.sums, pool.get_capacity(), interface.take_load()))
-        simulation.sums = []
+        simulation.steps[-1].sums = []

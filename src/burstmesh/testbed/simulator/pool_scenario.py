@@ -36,6 +36,8 @@ MAX_STALL_STEPS = 12
 """The peer must acknowledge some byte within this many expected step times."""
 FIRST_TOTALS_SEED = 1_000_000
 """From this seed on, hosts with aggregators compute several rounds, and so keep running totals."""
+FIRST_OVERLAP_SEED = 2_000_000
+"""From this seed on, two steps are also open at once. In some seeds, only some hosts hold both."""
 _LARGEST_CAP_BYTES = 4 << 30
 
 
@@ -106,6 +108,9 @@ class PoolScenario:
             profile = dataclasses.replace(
                 profile, workers_per_machine=choose([2, 3]), core_count=2, has_host_aggregators=True
             )
+        self._exchange_steps = choose([0.0, 0.3]) if seed >= FIRST_OVERLAP_SEED else None
+        if self._exchange_steps is not None:
+            profile = dataclasses.replace(profile, version_counts=choose([(2,), (2,), (2, 1, 0)]))
         self.expected_step_s = _estimate_step_s(scaled_model, profile, worker_count, max(bits))
         lifetime_steps = choose([50, 50, 10, 4, 2])
         faults = replace(
@@ -147,10 +152,15 @@ class PoolScenario:
                 schedule_reboots(simulation, machine, self.expected_step_s, host.handle_reboot)
         if self._link_fault:
             LinkFault(self.simulation, self._link_fault, self.expected_step_s)
-        for _ in range(STEP_COUNT):
-            self.simulation.run_step(MAX_STALL_STEPS * self.expected_step_s)
-            if errors := self.simulation.network.protocol_errors:
-                raise ViolationError("protocol", errors[0])
+        max_stall_s = MAX_STALL_STEPS * self.expected_step_s
+        if self._exchange_steps is None:
+            for _ in range(STEP_COUNT):
+                self.simulation.run_step(max_stall_s)
+        else:
+            exchange_s = self._exchange_steps * self.expected_step_s
+            self.simulation.run_overlapped_steps(STEP_COUNT, exchange_s, max_stall_s)
+        if errors := self.simulation.network.protocol_errors:
+            raise ViolationError("protocol", errors[0])
 
 
 def _estimate_step_s(

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -27,6 +28,17 @@ _WEIGHT_STEP_DEVIATION = 4.5
 """In units of the last place, which gives deltas of about 4.2 bits a value."""
 
 
+@dataclass(eq=False)
+class SimulatedStep:
+    step_id: StepId
+    weights: dict[int, Buffer]
+    started_at: float = 0.0
+    finished_at: float = 0.0
+    sums: list[CheckedPartial] = field(default_factory=list)
+    is_retracting: bool = False
+    is_committed: bool = False
+
+
 class PoolSimulation:
     """Implements PoolListener. `faults` needs `step_seconds` if it has kill timers."""
 
@@ -44,12 +56,12 @@ class PoolSimulation:
         self.network = Network(self.world)
         self.scaled_model = scaled_model
         self.faults = faults
-        self.step_id = StepId(0, b"")
+        self.steps = [SimulatedStep(StepId(0, b""), {})]
+        """Those that are open in the pool, in the order of their start."""
         self.shards = ShardSet.from_range(0, scaled_model.run.batch.sequences)
-        self.sums: list[CheckedPartial] = []
         self.failures: list[str] = []
         self.is_held = False
-        self.allows_wrong_sum: Callable[[], bool] = lambda: False
+        self.allows_wrong_sum: Callable[[int], bool] = lambda step: False
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
         self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
@@ -74,10 +86,14 @@ class PoolSimulation:
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")
         self._generator = np.random.default_rng(seed)
-        self._weights: dict[int, Buffer] = {}
-        self._started_at = self._finished_at = 0.0
-        self._committed_step_id = self.step_id
-        self._is_retracting = False
+
+    @property
+    def step_id(self) -> StepId:
+        return self.steps[-1].step_id
+
+    @property
+    def sums(self) -> list[CheckedPartial]:
+        return self.steps[-1].sums
 
     @property
     def counters(self) -> Counter[str]:
@@ -85,13 +101,11 @@ class PoolSimulation:
 
     @property
     def weight_bytes(self) -> int:
-        return sum(map(len, self._weights.values()))
+        return sum(map(len, self.steps[-1].weights.values()))
 
     @property
     def is_step_finished(self) -> bool:
-        """Whether a leader could propose the step."""
-        is_complete = len(self.sums) >= len(self.scaled_model.layout.gradient_chunks)
-        return is_complete and not (self.is_held or self._is_retracting)
+        return self._is_finished(self.steps[-1])
 
     def draw_slow_workers(self) -> None:
         workers = list(self.launcher.workers.values())
@@ -100,46 +114,80 @@ class PoolSimulation:
             worker.process.slowdown = self.faults.slow_factor if worker in slow_workers else 1.0
         self.counters["fault:slow_worker"] += len(slow_workers)
 
-    def start_step(self, step: int | None = None) -> None:
+    def start_step(self, step: int | None = None, keeps_previous: bool = False) -> SimulatedStep:
         """Publish new weights, for the next step by default, and assign all shards."""
-        step = step or self.step_id.step + 1
-        self.step_id, self.sums = StepId(step, self._generator.bytes(8)), []
-        self._started_at = self.world.time
+        previous = self.steps[-1]
+        for _ in range(len(self.steps) - keeps_previous):
+            self.pool.close_step(self.steps.pop(0).step_id)
+        step_id = StepId(step or previous.step_id.step + 1, self._generator.bytes(8))
+        self.steps.append(started := SimulatedStep(step_id, {}, self.world.time))
         self.draw_slow_workers()
         for chunk in self.scaled_model.layout.chunks:
             size = get_weight_bytes(chunk, self.scaled_model.run.precision)
-            buffer = bytearray(self._weights.get(chunk.index) or self._generator.bytes(size))
+            buffer = bytearray(previous.weights.get(chunk.index) or self._generator.bytes(size))
             words = np.frombuffer(buffer, np.int16, size // 2)
             words += self._generator.normal(0, _WEIGHT_STEP_DEVIATION, words.size).astype(np.int16)
-            self._weights[chunk.index] = buffer
-            self.pool.publish_weights(self.step_id, chunk.index, buffer)
+            started.weights[chunk.index] = buffer
+            self.pool.publish_weights(step_id, chunk.index, buffer)
         self.assign_shards()
+        return started
 
-    def assign_shards(self) -> None:
-        shards = self.shards
-        tokens = engine.read_shards(self.step_id.step, shards)
-        self.pool.assign(
-            self.step_id, shards, tokens, range(len(self.scaled_model.layout.gradient_chunks))
+    def assign_shards(self, step_id: StepId | None = None) -> None:
+        step_id, chunk_count = (
+            step_id or self.step_id,
+            len(self.scaled_model.layout.gradient_chunks),
         )
+        tokens = engine.read_shards(step_id.step, self.shards)
+        self.pool.assign(step_id, self.shards, tokens, range(chunk_count))
 
-    def finish_step(self, max_stall_s: float = math.inf) -> float:
-        """Check the step's sums, and return its duration.
+    def finish_step(
+        self, max_stall_s: float = math.inf, step: SimulatedStep | None = None
+    ) -> float:
+        """Check the sums of `step`, by default the latest, and return its duration.
 
-        Raise ViolationError if the peer acknowledges no byte of a sum for `max_stall_s`. Audit
+        Raise ViolationError if the peer acknowledges no byte of them for `max_stall_s`. Audit
         results are no progress, since a pool could repeat audits without end.
         """
-        while not self.is_step_finished:
+        step = step or self.steps[-1]
+        while not self._is_finished(step):
             if self.failures:
                 raise ViolationError("progress", f"the pool has halted: {self.failures[0]}")
-            since, progress = self.world.time, self._get_progress()
-            has_progressed = partial(self._has_progressed, progress)
+            since, progress = self.world.time, self._get_progress(step)
+            has_progressed = partial(self._has_progressed, step, progress)
             if not self.world.run_until(has_progressed, min(max_stall_s, 1e4)):
                 detail = f"no acknowledged byte for {self.world.time - since:.0f} s"
                 raise ViolationError("progress", f"{detail}: {self.pool.get_status().waiting_for}")
             self.longest_stall_s = max(self.longest_stall_s, self.world.time - since)
-        self._committed_step_id = self.step_id
-        self._check_sums()
-        return self._finished_at - self._started_at
+        step.is_committed = True
+        self._check_sums(step)
+        return step.finished_at - step.started_at
+
+    def run_overlapped_steps(
+        self, step_count: int, exchange_s: float = 0.0, max_stall_s: float = math.inf
+    ) -> list[float]:
+        """Open steps as a mesh with a gradient delay does, and return the times of their ends.
+
+        The weights of step k + 2 exist `exchange_s` after the end of step k.
+        """
+        due_times, end_times = [self.world.time] * 2, list[float]()
+        pending: list[SimulatedStep] = []
+
+        def open_due_steps() -> None:
+            while (index := len(end_times) + len(pending)) < min(step_count, len(due_times)):
+                has_room = len(pending) < self.pool.get_capacity().max_open_steps
+                if not has_room or self.world.time < due_times[index]:
+                    return
+                pending.append(self.start_step(keeps_previous=bool(pending)))
+
+        while len(end_times) < step_count:
+            open_due_steps()
+            self.wait_until(lambda: pending, exchange_s + 1)
+            self.finish_step(max_stall_s, pending[0])
+            self.pool.close_step(pending.pop(0).step_id)
+            end_times.append(self.world.time)
+            due_times.append(self.world.time + exchange_s)
+            self.process.call_later(exchange_s, open_due_steps)
+        return end_times
 
     def run_step(self, max_stall_s: float = math.inf) -> float:
         self.start_step()
@@ -153,26 +201,26 @@ class PoolSimulation:
         self.world.run_until(lambda: False, duration_s)
 
     def handle_pool_sum(self, partial: CheckedPartial) -> None:
-        self.sums.append(partial)
-        self._finished_at = self.world.time
+        step = next((s for s in self.steps if s.step_id == partial.step_id), self.steps[-1])
+        step.sums.append(partial)
+        step.finished_at = self.world.time
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         self.failures.append(message)
 
     def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
         """Like the mesh, assign a retracted step again, unless `finish_step` has committed it."""
-        step_id = self.step_id
 
-        def repeat_step() -> None:
-            self._is_retracting = False
-            if step_id == self.step_id != self._committed_step_id:
-                self.sums = []
-                self.pool.cancel(step_id, self.shards)
-                self.assign_shards()
+        def repeat_step(step: SimulatedStep) -> None:
+            step.is_retracting = False
+            if step in self.steps and not step.is_committed:
+                step.sums = []
+                self.pool.cancel(step.step_id, self.shards)
+                self.assign_shards(step.step_id)
 
-        if step_id.step in delivered_steps:
-            self._is_retracting = True
-            self.process.call_later(0, repeat_step)
+        for step in [step for step in self.steps if step.step_id.step in delivered_steps]:
+            step.is_retracting = True
+            self.process.call_later(0, partial(repeat_step, step))
 
     def handle_pool_hold(self, is_held: bool) -> None:
         self.is_held = is_held
@@ -186,25 +234,33 @@ class PoolSimulation:
     def handle_pool_fault(self, description: str) -> None:
         self.failures.append(description)
 
-    def _get_progress(self) -> tuple[int, int]:
-        return self.pool.step.collector.reducer.accepted_bytes, len(self.sums)
+    def _is_finished(self, step: SimulatedStep) -> bool:
+        """Return whether a leader could propose `step`."""
+        is_complete = len(step.sums) >= len(self.scaled_model.layout.gradient_chunks)
+        return is_complete and not (self.is_held or step.is_retracting)
 
-    def _has_progressed(self, progress: tuple[int, int]) -> bool:
-        return self._get_progress() != progress or bool(self.failures) or self.is_step_finished
+    def _get_progress(self, step: SimulatedStep) -> tuple[int, int]:
+        reducers = (s.collector.reducer for s in self.pool.steps if s.step_id == step.step_id)
+        return sum(reducer.accepted_bytes for reducer in reducers), len(step.sums)
 
-    def _check_sums(self) -> None:
-        scaled_model, step = self.scaled_model, self.step_id.step
+    def _has_progressed(self, step: SimulatedStep, progress: tuple[int, int]) -> bool:
+        return (
+            self._get_progress(step) != progress or bool(self.failures) or self._is_finished(step)
+        )
+
+    def _check_sums(self, finished: SimulatedStep) -> None:
+        scaled_model, step = self.scaled_model, finished.step_id.step
         layout, shards = scaled_model.layout, range(scaled_model.run.batch.sequences)
-        gradients = [engine.compute_gradients(layout, step, s, self._weights) for s in shards]
-        totals = {total.gradient_index: total for total in self.sums}
+        gradients = [engine.compute_gradients(layout, step, s, finished.weights) for s in shards]
+        totals = {total.gradient_index: total for total in finished.sums}
         for chunk in layout.gradient_chunks:
             hashes = {shard: gradients[shard][chunk.stage_index] for shard in shards}
             expected = scaled_model.compute_sum(scaled_model.run, step, chunk, hashes, 0)
             total = totals.get(chunk.index)
-            if not total or total.step_id != self.step_id or len(total.shards) != len(shards):
+            if not total or total.step_id != finished.step_id or len(total.shards) != len(shards):
                 raise ViolationError("P2", f"step {step}: chunk {chunk.index} is incomplete")
             if not np.array_equal(unpack(total.packed, chunk.size), expected):
-                if self.allows_wrong_sum():
+                if self.allows_wrong_sum(step):
                     self.counters["unaudited_wrong_step"] += 1
                     return
                 raise ViolationError("P2", f"step {step}: gradient chunk {chunk.index} is wrong")

@@ -48,6 +48,8 @@ class WorkerProfile:
     max_cost_factor: float = 1.0
     """Machines are between 1 and this many times slower than `model` says."""
     has_host_aggregators: bool = False
+    version_counts: tuple[int, ...] = (1,)
+    """With `has_host_aggregators`, the machines have these numbers of aggregators in turn."""
     aggregator_count: int = 0
     """Aggregators on machines of their own, whose links are as fast as their CPU."""
     can_map_memory: bool = True
@@ -156,7 +158,8 @@ class SimulatedLauncher:
 
     def _add_machine(self) -> Machine:
         self.machines.append(machine := self._create_machine())
-        if self.profile.has_host_aggregators:
+        counts = self.profile.version_counts if self.profile.has_host_aggregators else (0,)
+        for _ in range(counts[(len(self.machines) - 1) % len(counts)]):
             self._launch_worker(None, machine)
         return machine
 
