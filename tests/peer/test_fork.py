@@ -16,7 +16,7 @@ from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run
 
-RECIPE_PAGE = Path(__file__).parents[2] / "docs/pretraining.md"
+OPERATIONS_PAGE = Path(__file__).parents[2] / "docs/operations.md"
 
 
 def read_files(directory):
@@ -81,7 +81,7 @@ def test_fork_of_a_reference_run_is_independent_of_its_parent(tmp_path):
 
 
 def test_documented_commands_rescue_a_diverged_mesh(tmp_path, monkeypatch):
-    section = RECIPE_PAGE.read_text().split("\n## Rescue")[1].split("\n## ")[0]
+    section = OPERATIONS_PAGE.read_text().split("\n## Rescue")[1].split("\n## ")[0]
     amendments, commands = re.findall(r"(?s)```\w+\n(.*?)```", section)
     monkeypatch.chdir(tmp_path)
     run_path = write_run(tmp_path, steps=1000, model={"layers": 1})
