@@ -26,7 +26,9 @@ class ChangingIO(RecordingIO):
         self._executor, self._chunk_index, self._report_index = executor, chunk_index, report_index
         self._digests = dict(enumerate(map(compute_digest, buffers)))
         resident = dict(enumerate(self.buffers))
-        store = SimpleNamespace(generation=1, buffers=resident, digests=self._digests)
+        store = SimpleNamespace(
+            generation=1, entry_count=1, buffers=resident, digests=self._digests
+        )
         runtime = SimpleNamespace(call_later=lambda _, callback: callback())
         layout = executor.engine.layout
         self._verifier = WeightVerifier(runtime, layout, store, self._raise_error, len(buffers))
