@@ -281,7 +281,7 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     simulated.apply_fault(aggregator, fault)
     simulated.wait_until(lambda: simulated.pool.step.topology.aggregators[host] is not record, 0.6)
     simulated.finish_step()
-    assert all(len(store.list_locations()) == 2 for store in stores)
+    assert all(len(set(store.mapped_segments.values())) == 2 for store in stores)
     assert any(store.get_kept_location() for store in stores)
     [location] = {store.get_shared_location() for store in stores}
     assert location
@@ -308,7 +308,8 @@ def test_hosts_get_deltas_when_an_aggregator_and_its_successor_are_killed(delay_
             received_bytes[worker.machine] += size * share
 
     simulated.launcher.on_message = handle_message
-    host = simulated.pool.step.relays._relays[0].memory_domain
+    find_source = simulated.pool.step.relays.find_source
+    [host] = [host for host, worker in topology.aggregators.items() if not find_source(worker, 0)]
     simulated.start_step()
     for advance_s in (delay_s, 0.4):
         simulated.advance_time(advance_s)

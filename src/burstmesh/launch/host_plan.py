@@ -1,38 +1,69 @@
-"""How many aggregator processes a pilot runs beside its workers."""
+"""The processes that a pilot runs beside its workers."""
 
 import msgspec
 
 from burstmesh.config.run import RunConfig
+from burstmesh.model.layout import Layout
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.transfer.messages import Stripe
+from burstmesh.worker.cache_plans import count_caches, plan_cache
+from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
 
 _LOOKAHEAD_STEPS = 4
-"""An aggregator starts this many steps before an amendment needs it."""
+"""A process starts this many steps before an amendment needs it."""
+
+
+class HostOption(msgspec.Struct, frozen=True):
+    roles: tuple[str, ...]
+    """Of the processes that compute no shards."""
+    fixed_bytes: int
+    worker_bytes: int
+    """Without the weights that a worker maps."""
+
+    def get_needed_bytes(self, worker_count: int) -> int:
+        return self.fixed_bytes + worker_count * self.worker_bytes
 
 
 class HostPlan(msgspec.Struct, tag=True, frozen=True):
-    version_count: int
-    """The weight versions that the run can use at once. Each needs its own aggregator."""
-    process_bytes: int
-    """The sum of a process's budgets."""
-    shared_bytes: int
-    """The part of it that a worker maps from an aggregator."""
+    options: tuple[HostOption, ...]
+    """Those that are faster than one aggregator, fastest first."""
 
-    def get_needed_bytes(self, worker_count: int, aggregator_count: int) -> int:
-        """For each aggregator, one worker may hold a copy after taking over its role."""
-        mapping_count = max(0, worker_count - aggregator_count)
-        process_count = worker_count + aggregator_count
-        return process_count * self.process_bytes - mapping_count * self.shared_bytes
-
-    def count_aggregators(self, worker_count: int, available_bytes: float) -> int:
-        """Return the number that holds the most versions, or 0 if one is enough or none fits."""
-        count = self.version_count
-        is_useful = count > 1 and worker_count > 1
-        fits = self.get_needed_bytes(worker_count, count) <= available_bytes
-        return count if is_useful and fits else 0
+    def choose_roles(self, worker_count: int, available_bytes: float) -> tuple[str, ...]:
+        fitting = (o for o in self.options if o.get_needed_bytes(worker_count) <= available_bytes)
+        return next((option.roles for option in fitting), ())
 
 
-def create_host_plan(run: RunConfig, step: int, plan: MemoryPlan) -> HostPlan:
+def count_versions(run: RunConfig, step: int) -> int:
+    """Return the number of weight versions that a host can use at once from about `step` on."""
     steps = range(step, step + _LOOKAHEAD_STEPS + 1)
-    delay = max(run.get_settings(later_step).optimizer.gradient_delay for later_step in steps)
-    version_count = 1 + delay if plan.keeps_weights else 1
-    return HostPlan(version_count, sum(plan.get_budgets().values()), plan.weight_bytes)
+    return 1 + max(run.get_settings(later_step).optimizer.gradient_delay for later_step in steps)
+
+
+def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan) -> HostPlan:
+    sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
+    cache_count, process_bytes = count_caches(plan, sizes), _sum_budgets(plan)
+    stripes = [Stripe(index, cache_count) for index in range(cache_count)]
+    if plan.keeps_weights:
+        # A worker that takes over an aggregator's role holds a further copy.
+        mapped_bytes = added_bytes = plan.weight_bytes
+    elif stripes:
+        mapped_bytes = get_largest_stage_bytes(layout, run.precision)
+        cache_plans = (plan_cache(plan, sizes, stripe) for stripe in stripes)
+        added_bytes = sum(map(_sum_budgets, filter(None, cache_plans)))
+        added_bytes += sum(sizes) // cache_count  # A dead cache's segment, beside its successor's.
+    else:
+        return HostPlan(())
+    roles = (AGGREGATOR_ROLE, *map(format_cache_role, stripes))
+    return HostPlan(
+        tuple(
+            HostOption(
+                count * roles, count * (process_bytes + added_bytes), process_bytes - mapped_bytes
+            )
+            for count in range(count_versions(run, step), 0 if stripes else 1, -1)
+        )
+    )
+
+
+def _sum_budgets(plan: MemoryPlan) -> int:
+    return sum(plan.get_budgets().values())

@@ -7,6 +7,7 @@ import logging
 import math
 import os
 import secrets
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from typing import cast
 
@@ -23,6 +24,7 @@ from burstmesh.net.credential import format_token
 from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
+from burstmesh.worker.roles import AGGREGATOR_ROLE, MAPPING_ROLE, ROLE_VARIABLE, parse_cached_stripe
 from burstmesh.worker.status_lines import (
     HEARTBEAT_INTERVAL_S,
     KILLED_WORKER_VARIABLE,
@@ -42,7 +44,8 @@ TERMINATION_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 2.0
 HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
-_AGGREGATOR_PREFIX = "aggregator-"
+_HOST_PLAN_TIMEOUT_S = 1.0
+"""The plan follows the opening of the link, and decides the workers' role."""
 _PILOT_BYTES = 100 << 20
 
 
@@ -56,7 +59,7 @@ class PilotSettings:
     has_aggregator: bool
     """Also keep one process running that computes no shards."""
     adds_aggregators: bool = False
-    """Start as many as the peer's `HostPlan` needs, if they fit in memory."""
+    """Start the aggregators and weight caches of the peer's `HostPlan` that fit in memory."""
     failure_timeout_s: float
     """`Pilot.run` returns once every worker has failed for this long."""
     waits_for_peer: bool
@@ -85,6 +88,10 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
+        self._has_host_plan = asyncio.Event()
+        self._planned_roles: tuple[str, ...] = ()
+        self._roles: dict[str, str] = {}
+        """By the id of each running process."""
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link."""
         self._peer_answer = asyncio.Event()
@@ -103,10 +110,10 @@ class Pilot:
         if self._settings.worker_id:
             coroutines = [self._run_worker(self._settings.worker_id)]
         else:
-            prefixes = [_AGGREGATOR_PREFIX] * self._settings.has_aggregator
-            prefixes += ["pilot-"] * self._settings.worker_count
-            coroutines = [self._watch_peer(), self._add_aggregators()]
-            coroutines += map(self._run_slot, prefixes)
+            roles = [AGGREGATOR_ROLE] * self._settings.has_aggregator
+            roles += [""] * self._settings.worker_count
+            coroutines = [self._watch_peer(), self._follow_host_plans()]
+            coroutines += map(self._run_slot, roles)
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             return await next(asyncio.as_completed(tasks))
@@ -117,6 +124,7 @@ class Pilot:
 
     def handle_worker_exit(self, worker_id: str, reason: WorkerExit) -> None:
         del self._credential_digests[worker_id]
+        self._roles.pop(worker_id, None)
         if reason.kind == "out_of_memory":
             self._killed_worker_ids.append(worker_id)
         self._exits.pop(worker_id).set_result(reason)
@@ -131,8 +139,9 @@ class Pilot:
             environment[PILOT_VARIABLE] = "1"
         if self._killed_worker_ids:
             environment[KILLED_WORKER_VARIABLE] = self._killed_worker_ids.pop()
-        if not self._settings.worker_id and worker_id.startswith(_AGGREGATOR_PREFIX):
-            environment["BURSTMESH_ROLE"] = "aggregator"
+        has_caches = any(map(parse_cached_stripe, self._planned_roles))
+        if role := self._roles.get(worker_id) or MAPPING_ROLE * has_caches:
+            environment[ROLE_VARIABLE] = role
         return environment
 
     def _launch_worker(self, worker_id: str) -> asyncio.Future[WorkerExit]:
@@ -177,15 +186,20 @@ class Pilot:
                 self._healthy_at = self._runtime.get_time()
             health.handle_status(status, self._runtime.get_time())
 
-    async def _run_slot(self, id_prefix: str) -> WorkerExit:
+    async def _run_slot(self, role: str) -> WorkerExit:
+        """Keep one process running. `role` is empty for a worker."""
         backoff_s, health = MIN_BACKOFF_S, SlotHealth()
         # An aggregator is of no use to a host whose workers all fail.
-        is_required = id_prefix != _AGGREGATOR_PREFIX or not self._settings.worker_count
+        is_required = not (role and self._settings.worker_count)
         if is_required:
             self._required_slots.append(health)
         while True:
             await self._peer_answer.wait()
-            worker_id, started_at = id_prefix + next(self._new_ids), self._runtime.get_time()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_HOST_PLAN_TIMEOUT_S * self._settings.adds_aggregators):
+                    await self._has_host_plan.wait()
+            worker_id = f"{role or 'pilot'}-{next(self._new_ids)}"
+            self._roles[worker_id], started_at = role, self._runtime.get_time()
             reconnection = self._reconnection
             reason = await self._supervise_worker(worker_id, health)
             now = self._runtime.get_time()
@@ -206,23 +220,39 @@ class Pilot:
                     await asyncio.wait_for(reconnection.wait(), backoff_s)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    async def _add_aggregators(self) -> WorkerExit:
-        """Never returns. The aggregators stay if an amendment ends the delay."""
-        settings, count = self._settings, int(self._settings.has_aggregator)
-        worker_count = settings.worker_count * settings.adds_aggregators
-        async with asyncio.TaskGroup() as slots:
+    async def _follow_host_plans(self) -> WorkerExit:
+        """Never returns. A lone worker stays alone, since it may have only one batch slot."""
+        settings, worker_count = self._settings, self._settings.worker_count
+        slots: defaultdict[str, list[asyncio.Task[WorkerExit]]] = defaultdict(list)
+        async with asyncio.TaskGroup() as group:
             while True:
-                plan, available_bytes = await self._host_plans.get(), _read_available_bytes()
-                while count < plan.count_aggregators(worker_count, available_bytes):
-                    count += 1
-                    slots.create_task(self._run_slot(_AGGREGATOR_PREFIX))
-                if count < (useful_count := plan.count_aggregators(worker_count, math.inf)):
-                    needed_bytes = plan.get_needed_bytes(worker_count, useful_count) + _PILOT_BYTES
-                    self._warn_once(
-                        "memory",
-                        f"this run is faster with {useful_count} aggregators on each host, for "
-                        f"which this pilot needs {math.ceil(needed_bytes / 2**20)}MiB of memory",
-                    )
+                plan = await self._host_plans.get()
+                if settings.adds_aggregators and worker_count > 1:
+                    self._planned_roles = self._choose_roles(plan)
+                self._has_host_plan.set()
+                counts = Counter(self._planned_roles)
+                counts[AGGREGATOR_ROLE] -= settings.has_aggregator
+                # The processes of a second version stay, since an open step may use them.
+                for role in filter(parse_cached_stripe, slots.keys() - counts.keys()):
+                    for slot in slots.pop(role):
+                        slot.cancel()
+                    for worker_id in [key for key, own in self._roles.items() if own == role]:
+                        self._launcher.terminate(worker_id)
+                for role, count in counts.items():
+                    while len(slots[role]) < count:
+                        slots[role].append(group.create_task(self._run_slot(role)))
+
+    def _choose_roles(self, plan: HostPlan) -> tuple[str, ...]:
+        worker_count = self._settings.worker_count
+        roles = plan.choose_roles(worker_count, _read_available_bytes())
+        if plan.options and roles != (best := plan.options[0]).roles:
+            needed_mib = math.ceil((best.get_needed_bytes(worker_count) + _PILOT_BYTES) / 2**20)
+            self._warn_once(
+                "memory",
+                f"this run is faster with {len(best.roles)} processes for weights and sums on each "
+                f"host; with its {worker_count} workers, this pilot needs {needed_mib}MiB for that",
+            )
+        return roles
 
     def _is_failure_timeout_over(self) -> bool:
         if any(slot.is_working or not slot.has_failed for slot in self._required_slots):

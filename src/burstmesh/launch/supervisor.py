@@ -38,6 +38,7 @@ from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.parent_death import EXEC_FAILED_STATUS
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
 from burstmesh.worker.address_limit import LACKS_CGROUP_VARIABLE, RLIMIT_VARIABLE
+from burstmesh.worker.roles import ROLE_VARIABLE, computes_shards
 from burstmesh.worker.status_lines import parse_status_line
 
 TERMINATION_GRACE_S = 10.0
@@ -262,7 +263,7 @@ class Supervisor:
 def _shares_cpu_set(request: LaunchRequest) -> bool:
     """An aggregator has a quota of its own, in addition to the CPU set's."""
     environment = request.environment
-    return CPU_SET_VARIABLE in environment and environment.get("BURSTMESH_ROLE") != "aggregator"
+    return CPU_SET_VARIABLE in environment and computes_shards(environment.get(ROLE_VARIABLE, ""))
 
 
 def run_supervisor(create_supervisor: Callable[[SupervisorSetup], Supervisor]) -> None:

@@ -272,8 +272,8 @@ class Peer:
                     self._reload_decisions()
                     transport.renew_credentials(partial(renew_worker_certificate, self._credential))
                     self._release_pilots()
-                    fields = (pool.context.run, node.replica.head.step, pool.context.plan)
-                    self._pilots.announce_host_plan(create_host_plan(*fields))
+                    fields = (pool.context.run, node.replica.head.step, self._layout)
+                    self._pilots.announce_host_plan(create_host_plan(*fields, pool.context.plan))
                     self._monitor.log_stall()
                     upgrade = upgrader.poll_upgrade()
                     if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):

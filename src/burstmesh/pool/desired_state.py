@@ -65,11 +65,12 @@ class StateSender:
                 own.generation,
                 own.step_id,
                 interval_s,
-                replace(own.weights, other_generations=others),
+                own.weights,
                 own.attempts,
                 own.nodes,
                 self._probes.list_specs(worker),
                 self._canary.spec,
+                others,
             )
             if state != sent:
                 state = replace(state, sequence=state.sequence + 1)

@@ -15,11 +15,9 @@ from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.step import PoolStep
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.workers import WorkerManager
-from burstmesh.transfer.messages import CpuSet
+from burstmesh.transfer.messages import CpuSet, Stripe
 
 MAX_OPEN_STEPS = 2
-_AGGREGATORS_PER_STEP = 1
-"""Of each CPU set."""
 
 
 class Membership:
@@ -33,13 +31,16 @@ class Membership:
     def count_openable_steps(self, topology: Topology) -> int:
         """Aggregators on hosts of their own serve one step, so a later one must not need them."""
         computing, aggregators = self._manager.list_computing(), self._group_aggregators()
-        needs_listeners = bool(aggregators.keys() - {worker.cpu_set for worker in computing})
+        needs_listeners = bool(
+            {cpu_set for cpu_set, _ in aggregators} - {worker.cpu_set for worker in computing}
+        )
         has_two_versions = any(map(topology.maps_peer_weights, computing)) or any(
-            len(group) >= MAX_OPEN_STEPS * _AGGREGATORS_PER_STEP
+            len(group) >= MAX_OPEN_STEPS
+            and group[0].plan.keeps_weights
             and (not needs_listeners or topology.is_listening(group[0]))
             for group in aggregators.values()
         )
-        return MAX_OPEN_STEPS if has_two_versions and self._context.plan.keeps_weights else 1
+        return MAX_OPEN_STEPS if has_two_versions else 1
 
     def assign_workers(self, steps: Sequence[PoolStep]) -> None:
         """Call this before the steps' topologies are updated."""
@@ -71,11 +72,11 @@ class Membership:
         self._context.counters["step_switch"] += len(entering)
         return bool(entering)
 
-    def _group_aggregators(self) -> dict[CpuSet, list[Worker]]:
-        groups: defaultdict[CpuSet, list[Worker]] = defaultdict(list)
+    def _group_aggregators(self) -> dict[tuple[CpuSet, Stripe | None], list[Worker]]:
+        groups: defaultdict[tuple[CpuSet, Stripe | None], list[Worker]] = defaultdict(list)
         for worker in self._manager.ready:
             if worker.registration.is_aggregator:
-                groups[worker.cpu_set].append(worker)
+                groups[worker.cpu_set, worker.registration.cached_stripe].append(worker)
         return groups
 
     def _assign_aggregators(self, aggregators: list[Worker], steps: Sequence[PoolStep]) -> None:
@@ -84,8 +85,7 @@ class Membership:
         free = [worker for worker in aggregators if worker.generation not in generations]
         free.sort(key=lambda worker: (can_serve(worker), worker.generation))
         for generation in generations:
-            member_count = sum(worker.generation == generation for worker in aggregators)
-            for _ in range(min(len(free), _AGGREGATORS_PER_STEP - member_count)):
+            if free and all(worker.generation != generation for worker in aggregators):
                 free.pop().generation = generation
 
     def _preempt_workers(self, oldest: PoolStep, later: PoolStep) -> None:

@@ -173,9 +173,10 @@ class Pool:
     def publish_weights(self, step_id: StepId, chunk_index: int, buffer: Buffer) -> None:
         """Make one weight buffer available. A new `step_id` opens a step."""
         step = self._open_step(step_id)
-        needs_delta = self.context.plan.keeps_weights and (
-            self.context.config.topology == "relayed"
-            or not all(map(step.topology.is_beside_peer, self.manager.ready))
+        maps_peer_weights = step.topology.maps_peer_weights
+        needs_delta = any(
+            worker.plan.keeps_weights and not maps_peer_weights(worker)
+            for worker in self.manager.ready
         )
         step.weights.publish_chunk(chunk_index, buffer, needs_delta)
 
@@ -348,7 +349,8 @@ class Pool:
         if link.close_reason is not None or self._is_closed:
             return
         context, launches = self.context, self.manager.launches
-        can_reuse = context.plan.keeps_weights and not context.run.model.factory
+        keeps_weights = context.plan.keeps_weights or registration.cached_stripe
+        can_reuse = keeps_weights and not context.run.model.factory
         needs_digests = can_reuse and registration.has_kept_weights and launches.is_active
         digests = self._publisher.latest_digests if needs_digests else None
         if needs_digests and not digests and waited_s < _DIGESTS_TIMEOUT_S:

@@ -7,6 +7,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Node
+from burstmesh.pool.weights.bases import HostBases
 
 MAX_DIRECT_WORKERS = 16
 """Up to this many workers on the peer's own host gain nothing from reducers."""
@@ -26,6 +27,10 @@ class Topology:
         """The workers that may relay, reduce and hold checkpoints."""
         self.aggregators: dict[str, Worker] = {}
         """For each memory domain with several workers, the one that fetches weights and sums."""
+        self.caches: dict[str, list[Worker | None]] = {}
+        """For each memory domain with weight caches, that of each stripe if it responds."""
+        self._fit_workers: dict[Worker, None] = {}
+        """`servers`, and the weight caches that may relay."""
         self._peer_domain = peer_beacon
         self.reachability = reachability
         self._context = context
@@ -34,6 +39,8 @@ class Topology:
         self._bypassing: Collection[Worker] = ()
         self.dedicated_aggregators: list[Worker] = []
         self._workers: Collection[Worker] = ()
+        self._former_aggregators: set[Worker] = set()
+        """The workers that have had the role in this generation."""
         self._proven_relays: set[Worker] = set()
         """The workers that began this generation with weights, and have been prompt since."""
 
@@ -46,16 +53,22 @@ class Topology:
         """`bypassing` are the workers that must not depend on other workers."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
         self._workers = workers
-        self.dedicated_aggregators = [w for w in step_members if w.registration.is_aggregator]
+        others = [worker for worker in step_members if not worker.registration.cached_stripe]
+        self.dedicated_aggregators = [w for w in others if w.registration.is_aggregator]
         can_serve = self._estimator.can_serve
-        self.servers = {w: None for w in step_members if can_serve(w) and not self.is_direct(w)}
+        self._fit_workers = {
+            w: None for w in step_members if can_serve(w) and not self.is_direct(w)
+        }
+        self.servers = {worker: None for worker in others if worker in self._fit_workers}
+        self._update_caches(step_members)
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
         for worker in self.servers:
             if self._worker_counts[worker.memory_domain] > 1 and worker.registration.local_address:
                 candidates[worker.memory_domain].append(worker)
         previous, self.aggregators = self.aggregators, {}
         for host, members in candidates.items():
-            current = self._find_successor(members) or previous.get(host)
+            current = previous.get(host)
+            current = self._find_successor(members) or self._find_replacement(members) or current
             if current not in members:
                 # A new process has no bases, so its host and its stripe would get whole weights.
                 current = max(
@@ -67,6 +80,27 @@ class Topology:
                     ),
                 )
             self.aggregators[host] = current
+            self._former_aggregators.add(current)
+
+    def _update_caches(self, step_members: Iterable[Worker]) -> None:
+        """Even a throttled cache is faster than a whole stripe from the peer for every shard."""
+        self.caches = {}
+        for worker in step_members:
+            stripe = worker.registration.cached_stripe
+            if stripe and not (self._estimator.is_silent(worker) or self.is_direct(worker)):
+                caches = self.caches.setdefault(worker.memory_domain, [None] * stripe.count)
+                if stripe.index < len(caches) == stripe.count:
+                    caches[stripe.index] = caches[stripe.index] or worker
+
+    def _find_replacement(self, members: list[Worker]) -> Worker | None:
+        """A new aggregator process frees the worker in its role once it maps all of its chunks."""
+        for worker in members:
+            report = worker.report
+            is_new = worker.registration.is_aggregator and worker not in self._former_aggregators
+            is_current = is_new and report.generation == worker.generation
+            if is_current and len(report.held_weights) == len(self._context.layout.chunks):
+                return worker
+        return None
 
     def _find_successor(self, members: list[Worker]) -> Worker | None:
         """Workers that were ready before their host's aggregator process return the role to it.
@@ -87,6 +121,7 @@ class Topology:
         return len(worker.report.held_weights) if self._context.plan.keeps_weights else 0
 
     def start_generation(self) -> None:
+        self._former_aggregators.clear()
         self._proven_relays = {worker for worker in self._workers if worker.has_weights}
         # Return the role to the hosts' own aggregator processes, which have more memory.
         # One that was slow in the previous generation is fit again, and only the role measures it.
@@ -96,6 +131,9 @@ class Topology:
         }
         self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
 
+    def find_bases(self, generation: int) -> HostBases:
+        return HostBases(self._context, generation, self._workers, self._estimator.can_serve)
+
     def is_beside_peer(self, worker: Worker) -> bool:
         return worker.memory_domain == self._peer_domain
 
@@ -103,8 +141,10 @@ class Topology:
         return self.is_beside_peer(worker) and self._context.config.topology != "relayed"
 
     def list_supplied_domains(self) -> set[str]:
-        """Return those in which the peer or an aggregator process holds the step's weights."""
+        """Return those in which the peer, an aggregator or caches hold the step's weights."""
         domains = {h for h, w in self.aggregators.items() if w.registration.is_aggregator}
+        if not self._context.plan.keeps_weights:
+            domains = {host for host in domains if all(self.caches.get(host, [None]))}
         return domains | (
             {self._peer_domain} if self._context.config.topology != "relayed" else set()
         )
@@ -143,7 +183,7 @@ class Topology:
         return proven if 2 * len(proven) > len(prompt) else prompt or usable
 
     def can_serve_hosts(self, worker: Worker) -> bool:
-        return worker in self.servers and not self._estimator.is_slow(worker)
+        return worker in self._fit_workers and not self._estimator.is_slow(worker)
 
     def can_hold(self, node: Node, worker: Worker) -> bool:
         """However slow a host is, adding its sums there is faster than sending each elsewhere."""

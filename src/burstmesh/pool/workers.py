@@ -11,6 +11,7 @@ from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
+from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import (
     choose_exclusion_keys,
@@ -21,6 +22,7 @@ from burstmesh.pool.evidence import EvidenceLedger, Exclusion, HostEvidence, Sus
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
+from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import (
     CanarySpec,
     Host,
@@ -31,6 +33,7 @@ from burstmesh.transfer.messages import (
     WeightDigests,
 )
 from burstmesh.transfer.shared_memory import SharedMemory
+from burstmesh.worker.cache_plans import plan_cache, plan_mapping_worker
 
 logger = logging.getLogger(__name__)
 
@@ -118,7 +121,7 @@ class WorkerManager:
     ) -> None:
         if registration.killed_worker_id:
             self._plan_fallback.handle_memory_kill(registration.killed_worker_id, is_launched=False)
-        worker_id, plan = registration.worker_id, self._context.plan
+        worker_id, plan = registration.worker_id, self._choose_plan(registration)
         if link in self.connected:
             if self.connected[link].registration != registration:
                 raise ProtocolError(f"worker {worker_id!r} has registered twice")
@@ -132,13 +135,15 @@ class WorkerManager:
             self.get_worker_seconds()
             self.launches.handle_connection(worker_id)
             self._plan_fallback.add_worker(worker_id)
-            plan = plan.convert_for_aggregator() if registration.is_aggregator else plan
+            assert plan
             worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == worker.host}
             self._neighbors[worker], setup = neighbors, self.build_setup()
             setup = replace(setup, plan=plan, beacons=(*setup.beacons, *neighbors))
-            setup = replace(setup, weight_digests=weight_digests)
+            setup = replace(
+                setup, weight_digests=weight_digests, cached_stripe=registration.cached_stripe
+            )
             link.send(replace(setup, canary=canary, canary_index=self._count_registration(worker)))
 
     def handle_report(self, worker: Worker, report: Report) -> None:
@@ -273,6 +278,15 @@ class WorkerManager:
         counts[set_id] += not worker.registration.is_aggregator
         return earlier_count
 
+    def _choose_plan(self, registration: Registration) -> MemoryPlan | None:
+        context = self._context
+        plan, layout, precision = context.plan, context.layout, context.run.precision
+        if stripe := registration.cached_stripe:
+            return plan_cache(plan, [get_weight_bytes(c, precision) for c in layout.chunks], stripe)
+        if registration.maps_caches:
+            return plan_mapping_worker(plan, get_largest_stage_bytes(layout, precision))
+        return plan.convert_for_aggregator() if registration.is_aggregator else plan
+
     def _find_rejection_reason(self, registration: Registration) -> str | None:
         worker_id, cap_bytes = registration.worker_id, registration.memory_cap_bytes
         if worker_id.startswith(ID_PREFIX) and worker_id not in self.launches.pending:
@@ -286,6 +300,8 @@ class WorkerManager:
             )
         if self._context.plan_error:
             return self._context.plan_error
+        if not self._choose_plan(registration):
+            return "its stripe of the weights exceeds launcher.worker_memory in peer.toml"
         needed_bytes = sum(self._context.plan.get_budgets().values())
         if cap_bytes is not None and cap_bytes < needed_bytes:
             return (

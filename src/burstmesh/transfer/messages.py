@@ -59,6 +59,13 @@ class CpuSet(Record, frozen=True):
     """The quota of a worker that has less than one core. It only serves the accounting."""
 
 
+class Stripe(Record, frozen=True):
+    """The weight chunks whose indices equal `index` modulo `count`."""
+
+    index: Index
+    count: Annotated[int, msgspec.Meta(ge=1, le=64)]
+
+
 class Registration(Message, frozen=True):
     worker_id: Name
     host: Host
@@ -76,6 +83,10 @@ class Registration(Message, frozen=True):
     """Its predecessor in that pilot, if that exceeded its memory cap."""
     has_kept_weights: bool = False
     """It has them from before it lost its peer."""
+    cached_stripe: Stripe | None = None
+    """The process is a weight cache (`worker.cache_plans`). `is_aggregator` is set too."""
+    maps_caches: bool = False
+    """The worker's pilot runs weight caches."""
 
 
 class CanarySpec(Record, frozen=True):
@@ -114,6 +125,7 @@ class Setup(Message, frozen=True):
     """The number of earlier workers of the CPU set, so that each begins on another core."""
     weight_digests: WeightDigests | None = None
     """For a worker with kept weights: the peer's latest complete generation."""
+    cached_stripe: Stripe | None = None
 
 
 class Rejection(Message, frozen=True):
@@ -191,8 +203,6 @@ class WeightSpec(Record, frozen=True):
     """Chunk i comes from `sources[i % len(sources)]`. Without sources, nothing is fetched."""
     relayed_stripe: int | None = None
     """The index in `sources` of the chunks that other hosts request from this worker."""
-    other_generations: tuple[int, ...] = ()
-    """The peer's other open ones. It discards the results of all further generations."""
     base_locations: tuple[str, ...] = ()
     """The host's segments with the previous generation."""
     awaits_bases: bool = False
@@ -239,6 +249,8 @@ class DesiredState(Message, frozen=True):
     nodes: tuple[NodeSpec, ...]
     probes: tuple[ProbeSpec, ...] = ()
     canary: CanarySpec | None = None
+    other_generations: tuple[int, ...] = ()
+    """The peer's other open ones. It discards the results of all further generations."""
 
 
 class AttemptReport(Record, frozen=True):
@@ -292,7 +304,7 @@ class Report(Message, frozen=True, kw_only=True):
     """The part of `compute_cpu_s` for canaries, and the number that the worker has passed."""
     held_weights: ChunkSet = ChunkSet()
     weight_locations: tuple[Name, ...] = ()
-    """The segments of `held_weights`."""
+    """The segments of weights that the worker has open."""
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""
     attempts: tuple[AttemptReport, ...] = ()

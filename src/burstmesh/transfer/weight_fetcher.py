@@ -4,7 +4,7 @@ Each stripe has its own source and its own window of requests, and a relay reque
 first. So a stripe flows down its tree whatever the other stripes do.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from burstmesh.errors import ProtocolError
@@ -43,7 +43,7 @@ class WeightFetcher:
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
-        self._keeps_all_deltas = plan.relay_bytes >= sum(store.sizes) // 4
+        self._keeps_all_deltas = plan.relay_bytes >= plan.weight_bytes // 4
         self._window = plan.fetch_bytes // max(store.sizes)
         self._connections = connections
         self._on_chunks = on_chunks
@@ -55,24 +55,23 @@ class WeightFetcher:
         self._can_map = True
         self._awaits_own_segment = False
         self._unusable_bases: set[int] = set()
+        self._announced: dict[int, tuple[bytes, Segment]] = {}
+        """With their digests, the chunks that can be mapped, even after their owner has died."""
 
     def get_missing(self) -> ChunkSet:
         indices = (index for stripe in self._missing for index in stripe)
         return ChunkSet.from_indices(index for index in indices if index not in self._decoding)
 
-    def start_generation(self, generation: int, other_generations: Collection[int]) -> None:
-        self._store.start_generation(generation, other_generations)
+    def start_generation(self) -> None:
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
-        self._unusable_bases.clear()
+        self._unusable_bases, self._announced = set(), {}
         self.is_sequential = False
 
     def select_chunks(self, spec: WeightSpec, needed: Sequence[int]) -> None:
         """Hold the relayed stripe and `needed`, which is in order of urgency. Evict the rest."""
         store, stripe_count = self._store, len(spec.sources)
-        if spec != self._spec:
-            store.start_generation(store.generation, spec.other_generations)
-            for location in spec.base_locations:
-                store.segments.open_segment(location)
+        for location in spec.base_locations:
+            store.segments.open_segment(location)
         if spec.sources != self._spec.sources:
             self._can_map, self._awaits_own_segment = True, False
             self._requested = {
@@ -92,6 +91,7 @@ class WeightFetcher:
         for index in selected if stripe_count else ():
             if index not in store.buffers:
                 self._missing[index % stripe_count][index] = None
+        self._map_chunks(selected)
         self.request_chunks()
 
     def request_chunks(self) -> None:
@@ -100,7 +100,8 @@ class WeightFetcher:
             return
         self._awaits_own_segment = False
         total_window = min(self._window, _SEQUENTIAL_WINDOW) if self.is_sequential else self._window
-        store, window = self._store, max(1, total_window // max(1, len(self._missing)))
+        store = self._store
+        window = max(1, total_window * store.chunk_indices.step // max(1, len(self._missing)))
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
             next_chunks = [index for index, _ in zip(missing, range(window), strict=False)]
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]
@@ -157,18 +158,28 @@ class WeightFetcher:
         segment = store.segments.open_segment(message.location)
         self._can_map = segment is not None
         is_stale = segment and not store.segments.acquire_segment(segment, store.generation)
-        for index, digest in message.digests.items():
-            stripe = index % len(sources)
-            if stripe in stripes and index in self._missing[stripe] and index not in self._decoding:
-                self._requested.pop(index, None)
-                if segment and not is_stale:
-                    self._add_chunk(index, digest, segment)
+        indices = [index for index in message.digests if index % len(sources) in stripes]
+        for index in indices:
+            self._requested.pop(index, None)
+            if segment and not is_stale:
+                self._announced[index] = (message.digests[index], segment)
         if not is_stale:
-            self._on_chunks()
+            self._map_chunks(indices)
             self.request_chunks()
 
     def handle_close(self, link: Link) -> None:
         self._requested = {i: other for i, other in self._requested.items() if other is not link}
+
+    def _map_chunks(self, indices: Iterable[int]) -> None:
+        """Add those of `indices` that are missing, and have been announced."""
+        missing = self._missing
+        announced = [i for i in indices if i in self._announced and i not in self._decoding]
+        if due := [
+            index for index in announced if missing and index in missing[index % len(missing)]
+        ]:
+            for index in due:
+                self._add_chunk(index, *self._announced[index])
+            self._on_chunks()
 
     def _find_base(self, index: int) -> Segment | None:
         is_usable = self._keeps_weights and index not in self._unusable_bases

@@ -5,30 +5,42 @@ a shared lock from before its first use until it leaves the generation. The owne
 to another generation only under the exclusive lock, or once the peer has closed the present one and
 so discards all of its results. A paused reader therefore delays no later step.
 
-A table follows the chunks. Its last entry is the segment's generation, which a reader checks under
-its lock. The others are the generations last written to each chunk. They only locate the bases of
-deltas, which are read without a lock, since the digest of the result decides.
+A segment has all chunks, or the stripe that its name gives. A table follows them. Its last entry is
+the segment's generation, which a reader checks under its lock. The others are the generations last
+written to each chunk. They only locate the bases of deltas, which are read without a lock, since
+the digest of the result decides.
 """
 
+import re
 from collections.abc import Collection, Sequence
+from functools import cache, lru_cache
 from itertools import accumulate
 
+from burstmesh.transfer.messages import Stripe
 from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_name
 
 _ALIGNMENT = 64
 _ENTRY_BYTES = 8
 _NO_GENERATION = 0
+ALL_CHUNKS = Stripe(0, 1)
+
+
+@lru_cache(maxsize=256)
+def _parse_stripe(segment_name: str) -> Stripe:
+    match = re.match(r"stripe-(\d+)-(\d+)-", segment_name)
+    return Stripe(int(match[1]), int(match[2])) if match else ALL_CHUNKS
 
 
 class WeightSegments:
-    def __init__(self, sizes: Sequence[int], memory: SharedMemory) -> None:
+    def __init__(self, sizes: Sequence[int], memory: SharedMemory, stripe: Stripe) -> None:
         self.own: Segment | None = None
         self.own_generation: int | None = _NO_GENERATION
         """None for a kept segment, whose readers may use a generation of an earlier session."""
         self._memory = memory
         self._sizes = sizes
-        self._offsets = [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]
-        self._byte_count = self._offsets[-1] + _ENTRY_BYTES * (len(sizes) + 1)
+        self._stripe = stripe
+        self._table_bytes = _ENTRY_BYTES * (len(sizes) + 1)
+        self._get_offsets = cache(self._compute_offsets)
         self._foreign: dict[str, Segment] = {}
         """By name. A segment outlasts its owner as long as some process has it open."""
         self._locked: set[Segment] = set()
@@ -38,17 +50,20 @@ class WeightSegments:
         return self.own_generation != _NO_GENERATION
 
     def adopt_segment(self, segment: Segment) -> None:
-        if len(segment.memory) == self._byte_count:
+        if len(segment.memory) == self._count_bytes(self._stripe):
             self.own, self.own_generation = segment, None
-            segment.memory[self._offsets[-1] : -_ENTRY_BYTES] = bytes(
-                _ENTRY_BYTES * len(self._sizes)
-            )
+            table = self._get_table(segment)
+            for chunk_index in range(len(self._sizes)):
+                table[chunk_index] = _NO_GENERATION
         elif self._memory.try_lock(segment, "exclusive"):
             self._memory.clear_segment(segment)
 
     def claim_own(self, generation: int, open_generations: Collection[int]) -> Segment | None:
         """Return the own segment for writing `generation`, or None while others depend on it."""
-        own = self.own = self.own or self._memory.create_segment(self._byte_count)
+        if not (own := self.own):
+            stripe = self._stripe
+            prefix = "" if stripe == ALL_CHUNKS else f"stripe-{stripe.index}-{stripe.count}-"
+            own = self.own = self._memory.create_segment(self._count_bytes(stripe), prefix)
         if self.own_generation != generation:
             needs_lock = not self._is_own_closed(open_generations)
             if needs_lock and not self._memory.try_lock(own, "exclusive"):
@@ -67,10 +82,14 @@ class WeightSegments:
         if self.own and name == self.own.name:
             return self.own
         if name not in self._foreign and (
-            segment := self._memory.open_segment(location, self._byte_count)
+            segment := self._memory.open_segment(location, self._count_bytes(_parse_stripe(name)))
         ):
             self._foreign[name] = segment
         return self._foreign.get(name)
+
+    def list_locations(self) -> tuple[str, ...]:
+        segments = (self.own if self.has_own_pages else None, *self._foreign.values())
+        return tuple(segment.location for segment in segments if segment and segment.location)
 
     def is_open(self, segment: Segment) -> bool:
         return segment is self.own or segment in self._foreign.values()
@@ -98,15 +117,16 @@ class WeightSegments:
         return None
 
     def view_chunk(self, segment: Segment, chunk_index: int) -> memoryview:
-        return segment.memory[self._offsets[chunk_index] :][: self._sizes[chunk_index]]
+        start, _ = self._get_range(segment, chunk_index)
+        return segment.memory[start : start + self._sizes[chunk_index]]
 
     def unmap_chunk(self, segment: Segment, chunk_index: int) -> None:
-        self._memory.unmap_range(segment, *self._offsets[chunk_index : chunk_index + 2])
+        self._memory.unmap_range(segment, *self._get_range(segment, chunk_index))
 
     def unmap_others(self, used: Collection[Segment]) -> None:
         for segment in (self.own, *self._foreign.values()):
             if segment and segment not in used:
-                self._memory.unmap_range(segment, 0, self._byte_count)
+                self._memory.unmap_range(segment, 0, len(segment.memory))
 
     def close_foreign(self, kept_generations: Collection[int]) -> None:
         self._foreign = {
@@ -125,4 +145,15 @@ class WeightSegments:
         return self.own_generation is not None and self.own_generation not in open_generations
 
     def _get_table(self, segment: Segment) -> memoryview:
-        return segment.memory[self._offsets[-1] :].cast("q")
+        return segment.memory[-self._table_bytes :].cast("q")
+
+    def _get_range(self, segment: Segment, chunk_index: int) -> list[int]:
+        stripe = self._stripe if segment is self.own else _parse_stripe(segment.name)
+        return self._get_offsets(stripe)[chunk_index : chunk_index + 2]
+
+    def _count_bytes(self, stripe: Stripe) -> int:
+        return self._get_offsets(stripe)[-1] + self._table_bytes
+
+    def _compute_offsets(self, stripe: Stripe) -> list[int]:
+        sizes = (size * (i % stripe.count == stripe.index) for i, size in enumerate(self._sizes))
+        return [0, *accumulate(size + -size % _ALIGNMENT for size in sizes)]

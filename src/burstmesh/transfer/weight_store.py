@@ -11,15 +11,20 @@ from burstmesh.config.run import Precision
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
-from burstmesh.transfer.messages import WeightDigests
+from burstmesh.transfer.messages import Stripe, WeightDigests
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
 from burstmesh.transfer.weight_coding import compute_digest
-from burstmesh.transfer.weight_segments import WeightSegments
+from burstmesh.transfer.weight_segments import ALL_CHUNKS, WeightSegments
 
 
 class WeightStore:
     def __init__(
-        self, layout: Layout, precision: Precision, memory: SharedMemory, max_delta_bytes: int
+        self,
+        layout: Layout,
+        precision: Precision,
+        memory: SharedMemory,
+        max_delta_bytes: int,
+        stripe: Stripe | None = None,
     ) -> None:
         self.generation = 0
         self.entry_count = 0
@@ -34,7 +39,10 @@ class WeightStore:
         self.deltas: dict[int, Buffer] = {}
         self.delta_bytes = 0
         self.memory = memory
-        self.segments = WeightSegments(self.sizes, memory)
+        stripe = stripe or ALL_CHUNKS
+        self.chunk_indices = range(stripe.index, len(self.sizes), stripe.count)
+        """Those that the own segment has room for."""
+        self.segments = WeightSegments(self.sizes, memory, stripe)
         self.mapped_segments: dict[int, Segment] = {}
         """By chunk. The next generation usually has the same ones, and so causes no page faults."""
         self._max_delta_bytes = max_delta_bytes
@@ -49,7 +57,8 @@ class WeightStore:
         self.segments.adopt_segment(segment)
         self.start_generation(expected.generation)
         if self.segments.own and self.claim_own_segment():
-            for index, digest in enumerate(expected.digests[: len(self.sizes)]):
+            digests = expected.digests[self.chunk_indices.start :: self.chunk_indices.step]
+            for index, digest in zip(self.chunk_indices, digests, strict=False):
                 if compute_digest(self.segments.view_chunk(segment, index)) == digest:
                     self.add_chunk(index, digest, segment)
 
@@ -60,6 +69,8 @@ class WeightStore:
 
     def start_generation(self, generation: int, other_generations: Collection[int] = ()) -> None:
         """Enter `generation`, unless it is current. The peer has `other_generations` open too."""
+        if (generation, other_generations) == (self.generation, self._other_generations):
+            return
         self._other_generations = other_generations
         if generation != self.generation:
             self.generation, self.entry_count = generation, self.entry_count + 1
@@ -95,11 +106,6 @@ class WeightStore:
         current = None if current is segments.own else current
         return segments.find_chunk(chunk_index, generation - 1) or current
 
-    def list_locations(self) -> tuple[str, ...]:
-        """Return where others can open the segments that this process maps."""
-        segments = dict.fromkeys(self.mapped_segments.values())
-        return tuple(sorted(segment.location for segment in segments if segment.location))
-
     def get_shared_location(self) -> str:
         """Return a name for the segments of all chunks, or "" if one is not in shared memory.
 
@@ -125,7 +131,7 @@ class WeightStore:
         if segment and segment is self.segments.own:
             self._own_digests[chunk_index] = digest
             self.segments.mark_chunk(chunk_index, is_written=True)
-        if len(self.buffers) == len(self.sizes):
+        if len(self.buffers) == len(self.chunk_indices):
             self._drop_unused_segments()
 
     def add_delta(self, chunk_index: int, delta: Buffer) -> None:
@@ -144,7 +150,7 @@ class WeightStore:
     def _drop_unused_segments(self) -> None:
         """A former or dead aggregator would otherwise leave a further copy on its host."""
         generations = [self.generation, *self._other_generations]
-        if len(self.buffers) == len(self.sizes):
+        if len(self.buffers) == len(self.chunk_indices):
             self.segments.clear_own(generations)
             # A cancelled job may have mapped some of their pages again.
             self.segments.unmap_others(set(self.mapped_segments.values()))

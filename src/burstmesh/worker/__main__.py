@@ -12,7 +12,7 @@ BURSTMESH_CPU_SET     optional: ID:CORES, the cores that the worker shares with 
 BURSTMESH_WORKER_CPUS optional: the CPU quota of a worker without a CPU set
 BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
 BURSTMESH_KILLED_WORKER optional: a worker of that pilot that has just exceeded its cap
-BURSTMESH_ROLE        optional: "aggregator" for a process that computes no shards
+BURSTMESH_ROLE        optional: see `burstmesh.worker.roles`
 
 Standard output has the line "ready", then "step K" at the start of each step. A pilot's worker
 also prints status lines, and restarts itself to wait for a peer that it has lost.
@@ -53,6 +53,7 @@ from burstmesh.runtime import Identity
 from burstmesh.transfer.cpu_set import read_cpu_set
 from burstmesh.transfer.messages import POOL_PROTOCOL, Registration, Setup
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from burstmesh.worker import roles
 from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
@@ -100,7 +101,8 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     refusals: asyncio.Queue[str | None] = asyncio.Queue()
 
     shared_memory = LinuxSharedMemory()
-    is_aggregator = os.environ.get("BURSTMESH_ROLE") == "aggregator"
+    role = os.environ.get(roles.ROLE_VARIABLE, "")
+    is_aggregator = not roles.computes_shards(role)
     status = StatusPrinter()
 
     def print_heartbeat() -> None:
@@ -172,6 +174,8 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             PILOT_VARIABLE in os.environ,
             os.environ.get(KILLED_WORKER_VARIABLE),
             bool(restarter.segment_location),
+            roles.parse_cached_stripe(role),
+            role == roles.MAPPING_ROLE,
         )
 
     session = WorkerSession(

@@ -97,5 +97,6 @@ class WorkerStep:
             is_idle = not (self.attempts or worker.plan.keeps_weights)
             needed = [] if is_idle else self._window.list_chunks()
             if worker.plan.keeps_weights:  # A resumed pass may omit some stages.
-                needed += range(len(worker.store.sizes))
+                indices = worker.store.chunk_indices
+                needed = [*filter(indices.__contains__, needed), *indices]
             worker.fetcher.select_chunks(self._weight_spec, needed)

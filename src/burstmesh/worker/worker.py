@@ -57,7 +57,9 @@ class WorkerResources:
     def create_store(self, setup: Setup) -> WeightStore:
         """This hashes `kept_segment`, so call it off the event thread."""
         delta_bytes = setup.plan.relay_bytes if setup.plan.keeps_weights else 0
-        store = WeightStore(self.layout, setup.run.precision, self.shared_memory, delta_bytes)
+        store = WeightStore(
+            self.layout, setup.run.precision, self.shared_memory, delta_bytes, setup.cached_stripe
+        )
         if self.kept_segment and setup.weight_digests:
             store.adopt_segment(self.kept_segment, setup.weight_digests)
         return store
@@ -286,6 +288,7 @@ class WorkerStateMachine:
         self.outbox.retain_sources(role_ids)
         self._reducer.retain_nodes(role_ids)
         is_new_generation = state.generation != self.step.generation
+        self.store.start_generation(state.generation, state.other_generations)
         if is_new_generation:
             self._open_step(state)
         if not previous or previous.step_id.step != state.step_id.step:
@@ -329,7 +332,7 @@ class WorkerStateMachine:
         if self._resources.compute:
             self._resources.compute.release_memory()
         self._connections.start_generation()
-        self._fetcher.start_generation(generation, state.weights.other_generations)
+        self._fetcher.start_generation()
         self._budget.capacity_bytes = self._plan.get_sum_capacity(False)
         self._checkpoints.start_generation(generation)
         self._sum_checker.start_generation()
@@ -414,7 +417,7 @@ class WorkerStateMachine:
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),
-            weight_locations=self.store.list_locations(),
+            weight_locations=self.store.segments.list_locations(),
             requested_weights=self.step.get_awaited_weights(),
             attempts=tuple(attempt.build_report() for attempt in self.step.attempts.values()),
             sources=self.outbox.build_reports(),

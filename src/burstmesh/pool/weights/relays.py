@@ -1,21 +1,23 @@
 """Chooses each worker's sources of weights.
 
-The chunks are divided into stripes, and each stripe has a tree of relays. A relay forwards only its
-own stripe, to about as many workers as there are stripes, so it sends about what it receives. The
-peer sends each chunk once. The other workers of a relay's host read from its shared memory.
+One process of each host receives the weights from trees of relays, and the host's other workers
+read from its shared memory. The weight caches with the same stripe have trees of their own.
 """
 
 import functools
-import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
+
+from msgspec.structs import replace
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.topology import Topology
+from burstmesh.pool.weights.bases import HostBases
+from burstmesh.pool.weights.stripe_trees import StripeTrees
 from burstmesh.training.shards import ChunkSet
 from burstmesh.transfer.budget import MemoryPlan
-from burstmesh.transfer.messages import WeightSpec
+from burstmesh.transfer.messages import Stripe, WeightSpec
 
 _STRIPE_COUNTS = range(4, 49)
 """More stripes than the first count are used if a relay has no memory for so large a stripe."""
@@ -39,33 +41,48 @@ class RelayTrees:
         self._chunk_count = len(sizes)
         self._count_stripes = functools.cache(functools.partial(count_stripes, sizes=sizes))
         self._max_stripe_count = self._count_stripes(context.plan)
-        self._relays: list[Worker] = []
-        """Relay i forwards stripe i % stripe count. Its source in that stripe is an earlier one."""
+        self._trees: defaultdict[Stripe | None, StripeTrees] = defaultdict(StripeTrees)
+        """By the stripe that their receivers cache."""
         self._stripes: dict[Worker, int] = {}
         self._sources: dict[Worker, list[Worker | None]] = {}
+        self._bases: dict[int, HostBases] = {}
         self._inputs: tuple[object, ...] = ()
         self._masks: dict[tuple[int, int], int] = {}
 
     def update_workers(self, workers: Collection[Worker]) -> None:
         topology, self._max_stripe_count = self._topology, self._count_stripes(self._context.plan)
-        fixed = {worker: self._find_single_source(worker) for worker in workers}
-        receivers = [worker for worker, sources in fixed.items() if not sources]
-        relays = topology.select_relays(receivers)
+        self._bases = {g: topology.find_bases(g) for g in {w.generation for w in workers}}
+        fixed = {worker: self._find_fixed_sources(worker) for worker in workers}
+        receivers = [worker for worker, sources in fixed.items() if sources is None]
+        relays = topology.select_relays(w for w in receivers if not w.registration.maps_caches)
         if (fixed, relays) == self._inputs:
             return
-        self._inputs = (fixed, relays)
-        self._replace_relays(relays)
-        count = self._max_stripe_count
-        if self._context.plan.keeps_weights or not relays:
-            count = max(1, min(count, len(relays)))
-        self._stripes = {relay: index % count for index, relay in enumerate(self._relays)}
-        columns = [self._assign_stripe(receivers, stripe, count) for stripe in range(count)]
-        self._sources = fixed | {w: [column[w] for column in columns] for w in receivers}
+        self._inputs, self._stripes = (fixed, relays), {}
+        self._sources = {worker: sources or [] for worker, sources in fixed.items()}
+        cached_stripes = [*self._trees, *(w.registration.cached_stripe for w in receivers)]
+        for cached in dict.fromkeys(cached_stripes):
+            self._update_trees(
+                cached,
+                [worker for worker in receivers if worker.registration.cached_stripe == cached],
+                [worker for worker in relays if worker.registration.cached_stripe == cached],
+            )
 
     def build_spec(self, worker: Worker) -> WeightSpec:
         find_address = self._topology.find_address
         sources = (find_address(worker, s) if s else None for s in self._sources[worker])
-        return WeightSpec(tuple(sources), self._stripes.get(worker))
+        spec, report = WeightSpec(tuple(sources), self._stripes.get(worker)), worker.report
+        is_complete = report.generation == worker.generation and not report.requested_weights
+        is_owner = self._topology.aggregators.get(worker.memory_domain, worker) is worker
+        is_owner |= bool(worker.registration.cached_stripe)
+        is_owner &= not self._topology.maps_peer_weights(worker)
+        if not (is_owner and worker.plan.keeps_weights) or (is_complete and report.held_weights):
+            return spec
+        bases = self._bases[worker.generation]
+        return replace(
+            spec,
+            base_locations=bases.list_locations(worker),
+            awaits_bases=bases.is_incomplete(worker),
+        )
 
     def iterate_transfers(
         self, generation: int, published: int
@@ -84,55 +101,37 @@ class RelayTrees:
         sources = self._sources.get(worker) or [None]
         return sources[chunk_index % len(sources)]
 
-    def _find_single_source(self, worker: Worker) -> list[Worker | None]:
-        """Return the source of all chunks, or nothing if `worker` receives from the trees."""
+    def _find_fixed_sources(self, worker: Worker) -> list[Worker | None] | None:
+        """Return None if `worker` receives from the trees."""
         topology, context = self._topology, self._context
         is_local = topology.is_beside_peer(worker) and context.config.topology == "auto"
-        if is_local or topology.is_direct(worker) or not self._max_stripe_count:
+        is_direct = is_local or topology.is_direct(worker)
+        if worker.registration.cached_stripe:
+            is_used = not is_direct and worker in topology.caches.get(worker.memory_domain, ())
+            return [] if not is_used else [None] if topology.is_isolated(worker) else None
+        if not is_direct and (caches := topology.caches.get(worker.memory_domain)):
+            return [] if worker.registration.is_aggregator else caches
+        if is_direct or not self._max_stripe_count:
             return [None]
         aggregator = topology.aggregators.get(worker.memory_domain, worker)
         if aggregator is not worker and context.plan.keeps_weights:
             return [aggregator]
-        return [None] if topology.is_isolated(worker) else []
+        return [None] if topology.is_isolated(worker) else None
 
-    def _replace_relays(self, relays: list[Worker]) -> None:
-        """Fill each vacancy with the last relay of its stripe, which keeps that stripe's deltas.
-
-        A new or the last relay takes that one's index, so the other edges stay.
-        """
-        current, known = set(relays), set(self._relays)
-        self._relays += [relay for relay in relays if relay not in known]
-        for index in reversed(range(len(self._relays))):
-            if self._relays[index] not in current:
-                last_index = range(index, len(self._relays), self._max_stripe_count)[-1]
-                self._relays[index] = self._relays[last_index]
-                self._relays[last_index] = self._relays[-1]
-                self._relays.pop()
-
-    def _assign_stripe(
-        self, receivers: list[Worker], stripe: int, count: int
-    ) -> dict[Worker, Worker | None]:
-        relays = self._relays[stripe::count]
-        if not relays:
-            return dict.fromkeys(receivers)
-        fan_out = max(count, math.ceil(len(receivers) / len(relays)))
-        sources: dict[Worker, Worker | None] = {
-            relay: relays[(index - 1) // count] if index else None
-            for index, relay in enumerate(relays)
-        }
-        loads = Counter(sources.values())
-        for worker in receivers:
-            previous = self._sources.get(worker, [])
-            source = previous[stripe] if len(previous) == count else None
-            is_valid = source and self._stripes.get(source) == stripe and loads[source] < fan_out
-            if is_valid and worker not in sources:
-                sources[worker] = source
-                loads[source] += 1
-        for worker in receivers:
-            if worker not in sources:
-                sources[worker] = min(relays, key=loads.__getitem__)
-                loads[sources[worker]] += 1
-        return sources
+    def _update_trees(
+        self, cached: Stripe | None, receivers: list[Worker], relays: list[Worker]
+    ) -> None:
+        """The stripes of the trees divide the stripe `cached`."""
+        trees, max_count = (
+            self._trees[cached],
+            _STRIPE_COUNTS[0] if cached else self._max_stripe_count,
+        )
+        keeps_weights = bool(cached) or self._context.plan.keeps_weights
+        trees.update_workers(receivers, relays, max_count, keeps_weights)
+        index, count = (cached.index, cached.count) if cached else (0, 1)
+        self._stripes |= {relay: index + count * stripe for relay, stripe in trees.stripes.items()}
+        for worker, sources in trees.sources.items():
+            self._sources[worker] = [source for source in sources for _ in range(count)]
 
     def _get_mask(self, stripe: int, count: int) -> int:
         if (stripe, count) not in self._masks:

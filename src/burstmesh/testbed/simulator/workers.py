@@ -18,7 +18,7 @@ from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
 from burstmesh.testbed.simulator.network import SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.training.codec import get_max_ordinary_bytes
-from burstmesh.transfer.messages import POOL_PROTOCOL, Host, Registration, Setup
+from burstmesh.transfer.messages import POOL_PROTOCOL, Host, Registration, Setup, Stripe
 from burstmesh.worker.meter import BusyMeter
 from burstmesh.worker.session import WorkerSession
 from burstmesh.worker.worker import WorkerResources
@@ -50,6 +50,8 @@ class WorkerProfile:
     has_host_aggregators: bool = False
     version_counts: tuple[int, ...] = (1,)
     """With `has_host_aggregators`, the machines have these numbers of aggregators in turn."""
+    cache_count: int = 0
+    """The weight caches beside each of those aggregators."""
     aggregator_count: int = 0
     """Aggregators on machines of their own, whose links are as fast as their CPU."""
     can_map_memory: bool = True
@@ -137,7 +139,7 @@ class SimulatedLauncher:
             report = partial(self._listener.handle_worker_exit, worker.worker_id, WorkerExit(kind))
             process.call_later(self._world.draw_duration(1e-4, 0.05), report)
         elif machine in self.machines:
-            self._launch_worker(None, machine)
+            self._launch_worker(None, machine, worker.cached_stripe)
         elif worker.is_standalone:
             self._launch_worker(None, self._create_machine())
 
@@ -161,12 +163,16 @@ class SimulatedLauncher:
         counts = self.profile.version_counts if self.profile.has_host_aggregators else (0,)
         for _ in range(counts[(len(self.machines) - 1) % len(counts)]):
             self._launch_worker(None, machine)
+            for index in range(self.profile.cache_count):
+                self._launch_worker(None, machine, Stripe(index, self.profile.cache_count))
         return machine
 
-    def _launch_worker(self, worker_id: str | None, machine: Machine) -> None:
+    def _launch_worker(
+        self, worker_id: str | None, machine: Machine, cached_stripe: Stripe | None = None
+    ) -> None:
         """An aggregator has no id from the pool."""
         worker, world = SimulatedWorker(self, worker_id, machine), self._world
-        self.workers[worker.worker_id] = worker
+        self.workers[worker.worker_id], worker.cached_stripe = worker, cached_stripe
         delay_s = self.profile.launch_s * world.random.lognormvariate(0, 0.5)
         start = partial(worker.stop, "refused") if self.refuses_launches else worker.start
         worker.process.call_later(delay_s * (10 if world.draw_boolean(0.05) else 1), start)
@@ -185,6 +191,7 @@ class SimulatedWorker:
         self.worker_id, self.is_aggregator = worker_id or f"aggregator-{name}", worker_id is None
         self.is_standalone = self.is_aggregator and machine not in launcher.machines
         self.machine = machine
+        self.cached_stripe: Stripe | None = None
         self.process = Process(world, name, profile.job_duration_s)
         identity = Identity("worker", name)
         bytes_per_s = profile.bytes_per_s * (16 if self.is_standalone else 1)
@@ -261,7 +268,13 @@ class SimulatedWorker:
             self.host.listen(address)
         fields = (self.memory.host, self.memory.beacon, self.machine.cpu_set, *addresses)
         return Registration(
-            self.worker_id, *fields, None, self.is_aggregator, is_replaceable=self.is_aggregator
+            self.worker_id,
+            *fields,
+            None,
+            self.is_aggregator,
+            is_replaceable=self.is_aggregator,
+            cached_stripe=self.cached_stripe,
+            maps_caches=bool(self._launcher.profile.cache_count) and not self.is_aggregator,
         )
 
     def _get_slowdown(self) -> float:

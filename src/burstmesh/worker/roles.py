@@ -1,0 +1,23 @@
+"""The values of BURSTMESH_ROLE, with which a pilot specializes its processes."""
+
+import re
+
+from burstmesh.transfer.messages import Stripe
+
+ROLE_VARIABLE = "BURSTMESH_ROLE"
+AGGREGATOR_ROLE = "aggregator"
+MAPPING_ROLE = "mapping"
+"""A worker whose host has weight caches."""
+
+
+def format_cache_role(stripe: Stripe) -> str:
+    return f"cache-{stripe.index}-of-{stripe.count}"
+
+
+def parse_cached_stripe(role: str) -> Stripe | None:
+    match = re.fullmatch(r"cache-(\d+)-of-(\d+)", role)
+    return Stripe(int(match[1]), int(match[2])) if match else None
+
+
+def computes_shards(role: str) -> bool:
+    return role != AGGREGATOR_ROLE and not parse_cached_stripe(role)

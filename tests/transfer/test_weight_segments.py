@@ -1,0 +1,113 @@
+"""No process can change weights that another one uses in an open step."""
+
+import gc
+import re
+from pathlib import Path
+
+import pytest
+
+from burstmesh.model.engines import get_layout
+from burstmesh.transfer.messages import WeightDigests
+from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from burstmesh.transfer.weight_coding import compute_digest
+from burstmesh.transfer.weight_store import WeightStore
+from tests.support.runs import create_run
+
+
+@pytest.fixture
+def create_store(tmp_path):
+    layout = get_layout(create_run(tmp_path, model={"width": 512}))
+    return lambda: WeightStore(layout, "mixed", LinuxSharedMemory(), 0)
+
+
+def write_generation(store, generation):
+    store.start_generation(generation)
+    segment = store.claim_own_segment()
+    for index, size in enumerate(store.sizes):
+        store.segments.view_chunk(segment, index)[:] = buffer = bytes([generation]) * size
+        store.add_chunk(index, compute_digest(buffer), segment)
+    return store
+
+
+def map_generation(store, source, other_generations=()):
+    store.start_generation(source.generation, other_generations)
+    segment = store.segments.open_segment(source.mapped_segments[0].location)
+    assert store.segments.acquire_segment(segment, source.generation)
+    for index, digest in source.digests.items():
+        store.add_chunk(index, digest, segment)
+    return store
+
+
+def is_intact(store):
+    digests = [compute_digest(store.buffers[index]) for index in range(len(store.sizes))]
+    return digests == [store.digests[index] for index in range(len(store.sizes))]
+
+
+def test_an_owner_waits_until_the_readers_of_an_open_generation_have_left(create_store):
+    owner = write_generation(create_store(), 1)
+    readers = [map_generation(create_store(), owner) for _ in range(2)]
+    owner.start_generation(2, (1,))
+    for reader in readers:
+        assert owner.claim_own_segment() is None
+        reader.start_generation(2, (1,))
+    assert owner.claim_own_segment()
+
+
+def test_a_reader_of_a_closed_generation_does_not_delay_the_owner(create_store):
+    owner = write_generation(create_store(), 1)
+    reader = map_generation(create_store(), owner)
+    assert is_intact(write_generation(owner, 2))
+    assert reader.generation == 1
+
+
+def test_an_announcement_is_refused_once_its_segment_has_another_generation(create_store):
+    owner, reader = write_generation(create_store(), 1), create_store()
+    segment = reader.segments.open_segment(owner.get_kept_location())
+    owner.start_generation(2, (1,))
+    assert owner.claim_own_segment()
+    assert not reader.segments.acquire_segment(segment, 1)
+    owner.start_generation(3, (2,))
+    assert owner.claim_own_segment()
+
+
+def test_an_owner_that_restarts_in_place_waits_for_its_earlier_readers(create_store):
+    owner, restarted = write_generation(create_store(), 1), create_store()
+    reader = map_generation(create_store(), owner)
+    restarted.adopt_segment(owner.segments.own, WeightDigests(2, ()))
+    map_generation(restarted, write_generation(create_store(), 2))
+    restarted.start_generation(3)
+    assert restarted.claim_own_segment() is None
+    assert is_intact(reader)
+    reader.start_generation(3)
+    assert restarted.claim_own_segment()
+
+
+def test_an_owner_keeps_an_open_generation_while_it_maps_another(create_store):
+    owner, other = write_generation(create_store(), 1), write_generation(create_store(), 2)
+    reader = map_generation(create_store(), owner)
+    map_generation(owner, other, (1,))
+    assert is_intact(reader)
+    owner.start_generation(1, (2,))
+    assert is_intact(owner)
+    map_generation(owner, other)
+    assert not owner.get_kept_location()
+
+
+def test_a_reader_that_alternates_has_one_generation_resident(create_store):
+    owners, reader = [write_generation(create_store(), g) for g in (1, 2)], create_store()
+    names = "|".join(owner.segments.own.name for owner in owners)
+    for owner in owners * 2:
+        assert is_intact(map_generation(reader, owner, (3 - owner.generation,)))
+        pattern = rf" r--s .*(?:{names}).*\n(?:.*\n)*?Rss: +(\d+) kB"
+        sizes = re.findall(pattern, Path("/proc/self/smaps").read_text())
+        assert 1024 * sum(map(int, sizes)) == pytest.approx(sum(reader.sizes), rel=0.02)
+
+
+def test_a_reader_closes_the_segments_of_earlier_generations(create_store):
+    owners, reader = [write_generation(create_store(), g) for g in range(1, 6)], create_store()
+    descriptor_counts = []
+    for owner in owners:
+        map_generation(reader, owner)
+        gc.collect()
+        descriptor_counts.append(len(list(Path("/proc/self/fd").iterdir())))
+    assert descriptor_counts[-1] <= descriptor_counts[0]
