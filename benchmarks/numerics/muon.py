@@ -28,13 +28,7 @@ from tests.support.numerics import create_run
 MODELS = {
     "gpt2-355m": {"width": 1024, "heads": 16, "kv_heads": 16, "ffn_width": 4096},
     "llama-350m": {"family": "llama", "width": 1024, "heads": 16, "kv_heads": 4, "ffn_width": 3072},
-    "llama-1.3b": {
-        "family": "llama",
-        "width": 2048,
-        "heads": 16,
-        "kv_heads": 16,
-        "ffn_width": 5504,
-    },
+    "llama-1.3b": {"family": "llama", "width": 2048, "heads": 16, "kv_heads": 4, "ffn_width": 6400},
 }
 TICK_S = 0.01
 

@@ -8,9 +8,9 @@ has finished for each of them.
 """
 
 import weakref
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import cycle
 from typing import Any
 
 from burstmesh.errors import ProtocolError
@@ -27,7 +27,7 @@ from burstmesh.training.versions import WeightVersion
 
 QUEUE_COUNT = 3
 """The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
-DIRECTION_QUEUE_COUNT = 3
+DIRECTION_QUEUE_COUNT = 7
 """The threads that compute Muon's directions. Those of a preview join them while they wait."""
 CHANGED_CHUNK_FAULT = "a gradient chunk has changed in memory"
 
@@ -56,7 +56,8 @@ class VerifiedState:
         self._is_closed = False
         queue_count = min(DIRECTION_QUEUE_COUNT, len(state.muon_matrices))
         self._direction_queues = [f"direction-{index}" for index in range(queue_count)]
-        self._next_direction_queues = cycle(self._direction_queues)
+        self._pending_directions: deque[weakref.ref[Direction]] = deque()
+        """All direction threads take from it, since the matrices differ in cost."""
 
     def measure_chunk(
         self, chunk: Chunk, packed: Sequence[Buffer], on_done: Callable[[float], None]
@@ -66,14 +67,9 @@ class VerifiedState:
 
     def compute_directions(self, directions: Sequence[Direction]) -> None:
         """The preview checks their inputs. One that nobody refers to any more is skipped."""
-
-        def compute_direction(reference: weakref.ref[Direction]) -> None:
-            if not self._is_closed and (direction := reference()):
-                direction.compute_values()
-
-        for direction, queue in zip(directions, self._next_direction_queues, strict=False):
-            job = partial(compute_direction, weakref.ref(direction))
-            self._runtime.submit(queue, job, lambda _: None, self._handle_error)
+        self._pending_directions.extend(map(weakref.ref, directions))
+        for queue in self._direction_queues if directions else ():
+            self._runtime.submit(queue, self._drain_directions, lambda _: None, self._handle_error)
 
     def preview_transition(
         self,
@@ -143,6 +139,15 @@ class VerifiedState:
 
         for queue in busy_queues.copy():
             self._runtime.submit(queue, lambda: None, partial(mark_idle, queue))
+
+    def _drain_directions(self) -> None:
+        while not self._is_closed:
+            try:
+                reference = self._pending_directions.popleft()
+            except IndexError:
+                return
+            if direction := reference():
+                direction.compute_values()
 
     def _run_pass(
         self, function: Callable[[Chunk], ResultT], on_result: Callable[[Chunk, ResultT], None]
