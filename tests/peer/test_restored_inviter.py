@@ -1,10 +1,15 @@
 """Used and withdrawn tokens, after restores and reboots of their inviter."""
 
 import shutil
+from unittest.mock import Mock
 
 from burstmesh.directory.approval_files import load_member_approval
-from burstmesh.directory.invitations import load_invitations
-from burstmesh.peer.token_markers import remove_marker
+from burstmesh.directory.invitations import Invitation, load_invitations
+from burstmesh.net.identity import create_guest_credential
+from burstmesh.peer.control.requests import SaveInvitation
+from burstmesh.peer.control.store import DecisionStore
+from burstmesh.peer.joining.server import GuestServer
+from burstmesh.peer.token_markers import is_suspended, remove_marker
 from tests.peer.test_joining import check_refusal, invite_lab, join_lab
 from tests.support.deployment import reserve_address
 from tests.support.running_peers import kill_peer
@@ -43,3 +48,21 @@ def test_approval_of_a_guest_ends_with_its_invitation(deployment):
     assert guest in approval.members and not approval.is_withdrawn
     assert "Withdrew the approval" in run_cli("invite", inviter.directory, "c", "--withdraw").stdout
     assert load_member_approval(inviter.directory).is_withdrawn
+
+
+def test_running_peer_restores_only_the_markers_that_a_logout_deletes(
+    deployment, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("burstmesh.peer.token_markers.get_user_directory", lambda: tmp_path / "shm")
+    deployment.run_init("--peer=a", "--invite")
+    store, invitations = DecisionStore(deployment.directory / "a"), []
+    for name in "bc":
+        certificate = create_guest_credential(32 * name.encode()).certificate
+        invitations.append(Invitation(guest_certificate=certificate, expiry_time=1e12))
+        SaveInvitation(name, invitations[-1]).apply_to(store)
+    remove_marker(invitations[1])
+    server = GuestServer(store.directory, Mock())
+    server.reload_invitations()
+    (tmp_path / "shm").rename(tmp_path / "deleted")
+    server.reload_invitations()
+    assert list(map(is_suspended, invitations)) == [False, True]
