@@ -54,13 +54,14 @@ class ExternalPool:
         self.credential_path = peer.directory / "credential"
         self.pilots: list[PilotProcess] = []
         self._enforcement = enforcement
+        self._worker_memory = load_peer_config(peer.directory).launcher.worker_memory
         run_cli("credential", peer.directory, "--output", self.credential_path)
 
     def start_pilot(self, *arguments: object, ports: str = "0-0") -> PilotProcess:
         """Run the command `arguments` as a host of its own."""
         host = f"host-{len(self.pilots)}"
         options = ["--peer", self.address, "--credential-file", self.credential_path]
-        options += ["--worker-memory", WORKER_MEMORY, "--enforcement", self._enforcement]
+        options += ["--worker-memory", self._worker_memory, "--enforcement", self._enforcement]
         environment = {"BURSTMESH_HOST": host, "BURSTMESH_PORTS": ports}
         log_path = self.peer.directory / f"{host}.jsonl"
         self.pilots.append(PilotProcess([*arguments, *options], environment, log_path))
@@ -81,10 +82,13 @@ class ExternalPool:
 
 @contextlib.contextmanager
 def run_external_pool(
-    run_path: Path, enforcement: str = "auto", pool_config: PoolConfig | None = None
+    run_path: Path,
+    enforcement: str = "auto",
+    pool_config: PoolConfig | None = None,
+    worker_memory: str = WORKER_MEMORY,
 ) -> Iterator[ExternalPool]:
     """On leaving the context, assert that every committed step equals the reference's."""
-    launcher = LauncherConfig(kind="external", worker_memory=WORKER_MEMORY)
+    launcher = LauncherConfig(kind="external", worker_memory=worker_memory)
     settings = MeshSettings(worker_counts=[0], launcher=launcher, pool=pool_config)
     with LocalMesh(load_run_config(run_path), run_path.parent / "mesh", settings) as mesh:
         mesh.wait_for_step(0)

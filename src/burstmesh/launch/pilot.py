@@ -87,6 +87,7 @@ class Pilot:
         self._killed_worker_ids: list[str] = []
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
+        self._has_cpu_set = config.worker_cpus >= 1
         self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
         self._has_host_plan = asyncio.Event()
         self._planned_roles: tuple[str, ...] = ()
@@ -244,6 +245,8 @@ class Pilot:
 
     def _choose_roles(self, plan: HostPlan) -> tuple[str, ...]:
         worker_count = self._settings.worker_count
+        if not self._has_cpu_set:  # The peer divides only a CPU set's aggregators among steps.
+            plan = HostPlan(tuple(o for o in plan.options if o.roles.count(AGGREGATOR_ROLE) == 1))
         roles = plan.choose_roles(worker_count, _read_available_bytes())
         if plan.options and roles != (best := plan.options[0]).roles:
             needed_mib = math.ceil((best.get_needed_bytes(worker_count) + _PILOT_BYTES) / 2**20)

@@ -1,0 +1,73 @@
+"""Pilots with two weight versions or weight caches. Every step is compared with the reference."""
+
+import os
+import signal
+
+import pytest
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.launch.host_plan import create_host_plan
+from burstmesh.model.engines import create_engine
+from burstmesh.testbed.worker_events import count_faults
+from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
+from tests.support.meshes import wait_until
+from tests.support.pilots import run_external_pool
+from tests.support.runs import write_run
+
+DELAY = {"gradient_delay": 1, "learning_rate": 1e-4}
+MODEL = {"layers": 8, "width": 384, "heads": 6, "vocab_size": 4099, "context_length": 256}
+"""16M parameters. A second copy of the weights would exceed the slack of the smallest caps."""
+
+
+def kill_process(pool, pilot, id_prefix, count, killed_pids):
+    """Kill one of `count` processes after workers have switched between the open steps."""
+    wait_until(lambda: len({*pilot.list_ready_pids(id_prefix)} - killed_pids) == count)
+    switch_count = pool.get_status().counters.get("step_switch", 0)
+    wait_until(lambda: pool.get_status().counters.get("step_switch", 0) > switch_count)
+    killed_pids.add(pid := pilot.list_ready_pids(id_prefix)[0])
+    os.kill(pid, signal.SIGKILL)
+    pool.wait_for_steps(2)
+
+
+def find_smallest_cap(run, condition):
+    engine = create_engine(run)
+    caps = range(get_smallest_cap(run, engine) // MIB + 1, 1024)
+    return next(cap for cap in caps if condition(engine, plan_memory(run, engine, cap * MIB)))
+
+
+def test_an_amended_delay_starts_two_aggregators(tmp_path):
+    amendments = [{"from_step": 8, "optimizer": {"gradient_delay": 1}}]
+    with run_external_pool(write_run(tmp_path, steps=100_000, amendments=amendments)) as pool:
+        kill_process(pool, pool.start_pilot("worker", "--workers", 2), "aggregator", 2, set())
+        assert not pool.get_status().suspect_hosts
+
+
+@pytest.mark.parametrize("id_prefix", ["aggregator", "cache-0"])
+def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, id_prefix):
+    def is_sufficient(engine, plan):
+        options = create_host_plan(run, 1, engine.layout, plan).options
+        return plan.keeps_weights or (
+            id_prefix == "cache-0" and options and len(options[0].roles) <= 6
+        )
+
+    path = write_run(tmp_path, steps=100_000, model=MODEL, optimizer=DELAY, batch={"sequences": 3})
+    run = load_run_config(path)
+    cap_mib = find_smallest_cap(run, is_sufficient)
+    with run_external_pool(path, worker_memory=f"{cap_mib}MiB") as pool:
+        pilot, killed_pids = pool.start_pilot("worker", "--workers", 2), set()
+        for _ in range(2):
+            kill_process(pool, pilot, id_prefix, 2, killed_pids)
+        counts = count_faults(pilot.read_events("exit"))
+        assert (counts.out_of_memory, counts.errors) == (0, 0)
+        assert not pool.get_status().suspect_hosts
+
+
+def test_a_pilot_runs_the_fastest_option_that_fits(tmp_path):
+    run = load_run_config(write_run(tmp_path, model=MODEL, optimizer=DELAY))
+    engine = create_engine(run)
+    cap_mib = find_smallest_cap(run, lambda _, plan: plan.keeps_weights) - 1
+    plan = create_host_plan(run, 1, engine.layout, plan_memory(run, engine, cap_mib * MIB))
+    overlapped, serial = plan.options
+    assert plan.choose_roles(4, overlapped.get_needed_bytes(4)) == 2 * serial.roles
+    assert plan.choose_roles(4, overlapped.get_needed_bytes(4) - 1) == serial.roles
+    assert plan.choose_roles(4, serial.get_needed_bytes(4) - 1) == ()
