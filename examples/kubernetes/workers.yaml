@@ -46,8 +46,8 @@ spec:
             capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "4"}
-            # Four workers, their aggregator, and the two small processes that supervise them.
-            limits: {memory: 10450Mi}
+            # Four workers, two aggregators, and the two small processes that supervise them.
+            limits: {memory: 12500Mi}
           volumeMounts:
             - {name: credential, mountPath: /secret, readOnly: true}
       volumes:

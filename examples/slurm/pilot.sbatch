@@ -7,8 +7,8 @@
 #
 #SBATCH --job-name=burstmesh
 #SBATCH --cpus-per-task=8
-# Eight workers and their aggregator at 2 GiB each, and the two processes that supervise them.
-#SBATCH --mem-per-cpu=2330M
+# Eight workers and two aggregators at 2 GiB each, and the two processes that supervise them.
+#SBATCH --mem-per-cpu=2590M
 #SBATCH --time=12:00:00
 # --requeue covers preemption and node failures, but not the time limit. USR1 announces that.
 #SBATCH --requeue
