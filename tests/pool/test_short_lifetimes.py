@@ -1,11 +1,13 @@
 """A task advances through its checkpoints, although no worker lives for a forward pass."""
 
+import pytest
+
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.pool_scenario import create_target_run, get_target_engine
 from burstmesh.transfer.messages import Boundary, CheckpointReply
 from burstmesh.worker.attempt import AttemptRunner
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
-from tests.support.pool_simulation import SHARD_S, create_warm_pool
+from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 BOUNDARY_BYTES = 32
 """A simulated boundary is one hash."""
@@ -69,3 +71,33 @@ def test_retries_advance_if_their_checkpoints_wait_on_the_link_of_the_peer(monke
 
     monkeypatch.setattr(SimulatedLink, "send", delay_checkpoint)
     finish_step_under_kills(simulated)
+
+
+@pytest.mark.parametrize(("host_count", "host_size"), [(1, 3), (3, 1), (2, 2)])
+def test_a_step_ends_if_every_pilot_dies_halfway_through_the_weights(host_count, host_size):
+    megabits_per_s, machines = 100, set()
+    simulated = SimulatedPool(
+        3,
+        workers=host_count * host_size,
+        profile={"workers_per_machine": host_size, "has_host_aggregators": host_size > 1},
+        plan={"fetch_bytes": 2 << 20},
+        cap_bytes=2 * 10**9,
+        megabits_per_s=megabits_per_s,
+        peer_megabits_per_s=1000,
+    )
+    launcher = simulated.launcher
+    simulated.start_step()
+    transfer_s = simulated.weight_bytes / simulated.scaled_model.scale_rate(megabits_per_s)
+
+    def limit_lifetime(worker):
+        if worker.machine not in machines:
+            machines.add(worker.machine)
+            simulated.world.call_later(
+                transfer_s / 2, lambda: launcher.remove_machine(worker.machine)
+            )
+
+    launcher.on_start = limit_lifetime
+    for worker in launcher.workers.values():
+        limit_lifetime(worker)
+    simulated.finish_step(max_stall_s=20 * transfer_s)
+    assert len(machines) > 4 * host_count

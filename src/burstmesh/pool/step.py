@@ -189,6 +189,7 @@ class PoolStep:
         workers = self._pool.manager.ready
         self._members = [worker for worker in workers if worker.generation == self.generation]
         self.topology.update_workers(workers, self._members, bypassing)
+        self.topology.update_tasks(self.scheduler.iterate_tasks())
 
     def restart_rejected_assignments(self) -> None:
         for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:

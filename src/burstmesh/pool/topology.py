@@ -6,11 +6,12 @@ from collections.abc import Collection, Iterable
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.pool.sources import Node
+from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.weights.bases import HostBases
 
 MAX_DIRECT_WORKERS = 16
 """Up to this many workers on the peer's own host gain nothing from reducers."""
+_MAX_HOST_LOSSES = 2
 
 
 class Topology:
@@ -31,6 +32,7 @@ class Topology:
         """For each memory domain with weight caches, that of each stripe if it responds."""
         self._fit_workers: dict[Worker, None] = {}
         """`servers`, and the weight caches that may relay."""
+        self._has_short_lived_hosts = False
         self._peer_domain = peer_beacon
         self.reachability = reachability
         self._context = context
@@ -81,6 +83,23 @@ class Topology:
                 )
             self.aggregators[host] = current
             self._former_aggregators.add(current)
+
+    def update_tasks(self, tasks: Iterable[Task]) -> None:
+        domains = self._worker_counts
+        self._has_short_lived_hosts = self._context.plan.keeps_weights and any(
+            len({w.memory_domain for w in task.lost_workers if not w.has_weights} - domains.keys())
+            >= _MAX_HOST_LOSSES
+            for task in tasks
+            if len(task.lost_workers) >= _MAX_HOST_LOSSES
+        )
+
+    def is_on_demand(self, worker: Worker) -> bool:
+        """Return whether the host of `worker` may die before it has all weights.
+
+        It then fetches only what its most advanced task needs next, from the peer, and each task
+        sends its sums there. Relays and reducers would wait for hosts at other stages.
+        """
+        return self._has_short_lived_hosts and not worker.has_weights
 
     def _update_caches(self, step_members: Iterable[Worker]) -> None:
         """Even a throttled cache is faster than a whole stripe from the peer for every shard."""

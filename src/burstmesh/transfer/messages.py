@@ -207,6 +207,8 @@ class WeightSpec(Record, frozen=True):
     """The host's segments with the previous generation."""
     awaits_bases: bool = False
     """Those are still being written, so a chunk is requested only once its base is there."""
+    is_on_demand: bool = False
+    """Without an attempt, the worker fetches only after another one's request, and in its order."""
 
 
 class ProbeSpec(Record, frozen=True):
@@ -384,6 +386,8 @@ class WeightRequest(Message, frozen=True):
     """The requester's beacon, if it can map shared memory."""
     entry_count: int = 0
     """That of the requester's `WeightStore`. A greater one cancels its earlier requests."""
+    resumed_visit: Index = 0
+    """Where in `WeightWindow`'s order a retry continues whose hosts die before they have all."""
 
 
 class WeightMismatch(Message, frozen=True):

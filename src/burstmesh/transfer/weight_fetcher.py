@@ -40,6 +40,8 @@ class WeightFetcher:
     ) -> None:
         self.is_sequential = False
         """For the rest of the generation, chunks arrive in order of urgency, at a lower rate."""
+        self.resumed_visit = 0
+        """For the requests of the rest of the generation."""
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
@@ -65,7 +67,7 @@ class WeightFetcher:
     def start_generation(self) -> None:
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
         self._unusable_bases, self._announced = set(), {}
-        self.is_sequential = False
+        self.is_sequential, self.resumed_visit = False, 0
 
     def select_chunks(self, spec: WeightSpec, needed: Sequence[int]) -> None:
         """Hold the relayed stripe and `needed`, which is in order of urgency. Evict the rest."""
@@ -114,7 +116,16 @@ class WeightFetcher:
                 bases = ChunkSet.from_indices(filter(self._find_base, due))
                 beacon = store.memory.beacon if self._can_map else None
                 chunks = ChunkSet.from_indices(due)
-                link.send(WeightRequest(store.generation, chunks, bases, beacon, store.entry_count))
+                link.send(
+                    WeightRequest(
+                        store.generation,
+                        chunks,
+                        bases,
+                        beacon,
+                        store.entry_count,
+                        self.resumed_visit,
+                    )
+                )
 
     def handle_weights(self, message: Weights, payload: Buffer) -> None:
         store, index = self._store, message.chunk_index

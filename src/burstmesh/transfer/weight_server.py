@@ -24,6 +24,7 @@ class _Requests:
     beacon: str | None = None
     is_local: bool = False
     announced: int = 0
+    resumed_visit: int = 0
 
 
 class WeightServer:
@@ -38,11 +39,17 @@ class WeightServer:
     def has_local_requesters(self) -> bool:
         return any(requests.is_local for requests in self._requests.values())
 
+    def list_resumed_visits(self) -> list[int]:
+        """Return those of the requesters that wait for a chunk."""
+        current = (r for r in self._requests.values() if r.generation == self._store.generation)
+        return [requests.resumed_visit for requests in current if requests.chunks]
+
     def handle_request(self, link: Link, request: WeightRequest) -> None:
         requests = self._requests.get(link)
         if requests is None or requests.entry_count < request.entry_count:
             requests = self._requests[link] = _Requests(request.generation, request.entry_count)
         if requests.entry_count == request.entry_count:
+            requests.resumed_visit = max(requests.resumed_visit, request.resumed_visit)
             requests.chunks |= request.chunks.mask
             requests.bases = requests.bases & ~request.chunks.mask | request.bases.mask
             if (beacon := request.beacon) != requests.beacon:

@@ -10,6 +10,7 @@ from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan, SumBudget
 from burstmesh.transfer.messages import AttemptSpec
 from burstmesh.transfer.weight_fetcher import WeightFetcher
+from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.worker.attempt import AttemptContext, AttemptRunner
 from burstmesh.worker.compute import Job
@@ -25,6 +26,7 @@ class WorkerServices:
     budget: SumBudget
     store: WeightStore
     fetcher: WeightFetcher
+    server: WeightServer
     attempt_context: AttemptContext | None
     """None on an aggregator."""
 
@@ -55,6 +57,7 @@ class WorkerStep:
         if self._needs_selection or spec != self._weight_spec:
             self._weight_spec, self._needs_selection = spec, False
             self._select_weights()
+            self.follow_requests()
 
     def get_awaited_weights(self) -> ChunkSet:
         """The peer must attribute the wait for a resumed attempt's checkpoint to the link too."""
@@ -70,6 +73,19 @@ class WorkerStep:
         if attempt is self._resuming_attempt:
             self._resuming_attempt, self._worker.fetcher.is_sequential = None, attempt.is_running
             self._window.resume_pass(attempt.job.checkpoint if attempt.is_running else ())
+            self._worker.fetcher.resumed_visit = self._window.visit_index
+            self._select_weights()
+
+    def follow_requests(self) -> None:
+        """Fetch in the order of the most advanced retry that depends on this worker."""
+        if not (
+            self._weight_spec.is_on_demand and (visits := self._worker.server.list_resumed_visits())
+        ):
+            return
+        fetcher, visit_index = self._worker.fetcher, max(visits)
+        if visit_index > fetcher.resumed_visit or not fetcher.is_sequential:
+            fetcher.resumed_visit = self._window.visit_index = visit_index
+            fetcher.is_sequential = True
             self._select_weights()
 
     def _start_attempt(self, spec: AttemptSpec) -> AttemptRunner:
@@ -85,7 +101,8 @@ class WorkerStep:
         self._window.start_pass()
         self._needs_selection = True
         is_urgent = spec.checkpoint is not None and spec.checkpoint.includes_activations
-        has_weights = bool(store.buffers or store.mapped_segments)
+        has_all_chunks = len(store.mapped_segments) == len(store.sizes)
+        has_weights = has_all_chunks if worker.plan.keeps_weights else bool(store.buffers)
         self._resuming_attempt = attempt if is_urgent and not has_weights else None
         stage_indices = [worker.layout.gradient_chunks[index].stage_index for index in chunks]
         attempt.load_checkpoint(inputs, stage_indices)
@@ -93,7 +110,8 @@ class WorkerStep:
 
     def _select_weights(self) -> None:
         worker = self._worker
-        if not self._resuming_attempt:
+        has_demand = self.attempts or worker.fetcher.is_sequential
+        if not self._resuming_attempt and (has_demand or not self._weight_spec.is_on_demand):
             is_idle = not (self.attempts or worker.plan.keeps_weights)
             needed = [] if is_idle else self._window.list_chunks()
             if worker.plan.keeps_weights:  # A resumed pass may omit some stages.

@@ -18,10 +18,10 @@ class WeightWindow:
         self._budget_bytes = budget_bytes
         stages = [[chunk.index for chunk in chunks] for chunks in layout.stage_chunks]
         self._visits = stages + stages[-2::-1]
-        self._visit_index = 0
+        self.visit_index = 0
 
     def start_pass(self) -> None:
-        self._visit_index = 0
+        self.visit_index = 0
 
     def resume_pass(self, checkpoint: Collection[BoundaryKey]) -> None:
         """Start at the first visit that an attempt with the boundaries `checkpoint` needs."""
@@ -29,20 +29,20 @@ class WeightWindow:
             stage_index if kind == "activation" else len(self._visits) - stage_index
             for _, kind, stage_index in checkpoint
         )
-        self._visit_index = min(max(indices, default=0), len(self._visits) - 1)
+        self.visit_index = min(max(indices, default=0), len(self._visits) - 1)
 
     def use_chunk(self, chunk_index: int) -> bool:
         """Note that the executor needs `chunk_index`. Return whether it begins another stage."""
-        if chunk_index in self._visits[self._visit_index]:
+        if chunk_index in self._visits[self.visit_index]:
             return False
         indices = [index for index, visit in enumerate(self._visits) if chunk_index in visit]
-        self._visit_index = next((i for i in indices if i > self._visit_index), indices[0])
+        self.visit_index = next((i for i in indices if i > self.visit_index), indices[0])
         return True
 
     def list_chunks(self) -> list[int]:
         """Return the chunks to hold, most urgent first."""
         chunks, free_bytes = [], self._budget_bytes
-        for index in dict.fromkeys(i for visit in self._visits[self._visit_index :] for i in visit):
+        for index in dict.fromkeys(i for visit in self._visits[self.visit_index :] for i in visit):
             free_bytes -= self._sizes[index]
             if free_bytes < 0:
                 break

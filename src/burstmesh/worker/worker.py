@@ -114,7 +114,7 @@ class WorkerStateMachine:
         fields = (self._connections, self, self._verifier, plan.attempt_checkpoint_bytes)
         context = AttemptContext(runtime, resources.compute, *fields) if resources.compute else None
         self._services = WorkerServices(
-            layout, plan, self._budget, self.store, self._fetcher, context
+            layout, plan, self._budget, self.store, self._fetcher, self._server, context
         )
         self.step = WorkerStep(self._services, 0, 0)
         self._computing: set[AttemptRunner] = set()
@@ -166,6 +166,7 @@ class WorkerStateMachine:
                 self._reducer.handle_offer(link, message)
             case messages.WeightRequest():
                 self._server.handle_request(link, message)
+                self.step.follow_requests()
             case messages.Weights():
                 self._fetcher.handle_weights(message, payload)
             case messages.SharedWeights():

@@ -172,7 +172,8 @@ class ReductionGroups:
         tasks, unrouted = [t for t in assignment.tasks if not t.shards.mask & detached], []
         for task in tasks:
             if task.role and not task.parents and not task.is_direct:
-                task.is_direct = self._topology.is_direct(task.role.worker)
+                topology, worker = self._topology, task.role.worker
+                task.is_direct = topology.is_direct(worker) or topology.is_on_demand(worker)
                 if not task.is_direct:
                     unrouted.append(task)
         can_open = self._policy.can_open(assignment)

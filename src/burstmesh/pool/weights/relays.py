@@ -82,6 +82,7 @@ class RelayTrees:
             spec,
             base_locations=bases.list_locations(worker),
             awaits_bases=bases.is_incomplete(worker),
+            is_on_demand=self._topology.is_on_demand(worker),
         )
 
     def iterate_transfers(
@@ -116,7 +117,7 @@ class RelayTrees:
         aggregator = topology.aggregators.get(worker.memory_domain, worker)
         if aggregator is not worker and context.plan.keeps_weights:
             return [aggregator]
-        return [None] if topology.is_isolated(worker) else None
+        return [None] if topology.is_isolated(worker) or topology.is_on_demand(worker) else None
 
     def _update_trees(
         self, cached: Stripe | None, receivers: list[Worker], relays: list[Worker]
