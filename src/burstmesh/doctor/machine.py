@@ -128,9 +128,11 @@ class MachineChecks:
         # `_check_caps` reports a cap that is too small.
         cap_bytes = max(launcher.memory_cap_bytes, get_smallest_cap(self.run, self.engine))
         plan = plan_memory(self.run, self.engine, cap_bytes)
-        memory = estimate_peer_memory(run, self.engine, plan, len(self.members))
+        memory = estimate_peer_memory(
+            run, self.engine, plan, len(self.members), self._local_count > 0
+        )
         budget_bytes = select_peer_budget(
-            None if self._is_running else self.directory, memory, None, launcher, self._local_count
+            None if self._is_running else self.directory, memory, None, self._local_count
         )
         self._spilled_bytes = memory.get_spilled_bytes(budget_bytes)
         worker_bytes = self._local_count * launcher.memory_cap_bytes

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import msgspec
 
-from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import format_size
 from burstmesh.directory import memory_budget
@@ -32,7 +31,7 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
     """Those of the committed state, and that of the evaluated gradient."""
     directions_bytes: int
     pool_bytes: int
-    """The published weights, their deltas, and the copy for audits."""
+    """The deltas, the copy for audits, and published weights that are no stored version."""
     sums_bytes: int
     process_bytes: int
     """The modules, the threads' workspaces and the canary."""
@@ -66,7 +65,11 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def estimate_peer_memory(
-    run: RunConfig, engine: Engine, plan: MemoryPlan, member_count: int
+    run: RunConfig,
+    engine: Engine,
+    plan: MemoryPlan,
+    member_count: int,
+    has_local_workers: bool = False,
 ) -> PeerMemory:
     """Cover all amendments of `run`. `plan` is that of the peer's workers."""
     layout, all_settings = engine.layout, run.list_settings()
@@ -78,6 +81,7 @@ def estimate_peer_memory(
         for settings in all_settings
     )
     exchanged_bytes = 2 * sum_bytes * (member_count - 1) // member_count
+    copy_count = 1 + (open_count if has_local_workers else not has_delay)
     shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
     workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
@@ -85,7 +89,7 @@ def estimate_peer_memory(
         state_bytes=sum(list_state_bytes(run, layout)),
         versions_bytes=has_delay * (STORED_VERSION_COUNT + 1) * version_bytes,
         directions_bytes=2 * sum(map(math.prod, shapes)),
-        pool_bytes=round((open_count * (1 + DELTA_SHARE[run.precision]) + 1) * version_bytes),
+        pool_bytes=round((copy_count + open_count * DELTA_SHARE[run.precision]) * version_bytes),
         sums_bytes=open_count * (sum_bytes + gradient_bytes) + exchanged_bytes,
         process_bytes=BASE_BYTES
         + engine.base_bytes
@@ -100,8 +104,7 @@ def select_peer_budget(
     directory: Path | None,
     memory: PeerMemory,
     requested_bytes: int | None,
-    launcher: LauncherConfig,
-    worker_count: int,
+    local_worker_count: int,
 ) -> int:
     """Return the budget of the peer and its verifier, or raise InputError if they cannot run.
 
@@ -112,10 +115,8 @@ def select_peer_budget(
     memory.check_budget(budget_bytes)
     if directory:
         _check_spill_space(directory, memory, budget_bytes)
-    if requested_bytes is None and launcher.kind == "local":
-        # A worker uses about what the verifier does, and maps the peer's weights.
-        worker_bytes = min(launcher.memory_cap_bytes, memory.verifier_bytes)
-        budget_bytes -= worker_count * worker_bytes
+    if requested_bytes is None:  # A local worker needs about as much as the verifier.
+        budget_bytes -= local_worker_count * memory.verifier_bytes
     return max(budget_bytes, memory.min_budget_bytes)
 
 

@@ -158,14 +158,12 @@ class Peer:
         self._memory_plan = plan_worker_memory(
             directory, run, engine, config.launcher, worker_count
         )
-        memory = estimate_peer_memory(run, engine, self._memory_plan, len(self._pinned_members))
-        budget = create_memory_budget(
-            directory,
-            select_peer_budget(
-                directory, memory, options.memory_bytes, config.launcher, worker_count
-            ),
-            memory.reserved_bytes,
+        local_count = worker_count if config.launcher.kind == "local" else 0
+        memory = estimate_peer_memory(
+            run, engine, self._memory_plan, len(self._pinned_members), local_count > 0
         )
+        budget_bytes = select_peer_budget(directory, memory, options.memory_bytes, local_count)
+        budget = create_memory_budget(directory, budget_bytes, memory.reserved_bytes)
         self._state_cache = StateCache(directory, self._layout, budget)
         if resources:
             resources.enter_context(budget)

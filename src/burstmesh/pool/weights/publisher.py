@@ -1,9 +1,16 @@
-"""Holds the peer's copy of each open generation, and encodes each delta once for the whole pool."""
+"""Holds each open generation on the peer, and encodes each delta once for the whole pool.
+
+It refers to the published buffers, which never change. They are copied into a segment only for
+processes on the peer's host.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
+
+from burstmesh.memory import Bytes, retain_buffer
 from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer, Link
 from burstmesh.transfer.messages import WeightDigests, WeightRequest
@@ -23,8 +30,10 @@ class _Slot:
     store: WeightStore
     server: WeightServer
     is_open: bool = False
-    submitted_generations: dict[int, int] = field(default_factory=dict)
-    """By chunk: the generation that a job finds there if it is submitted now."""
+    is_shared: bool = False
+    """Whether its chunks are written to the segment. The first local request sets it."""
+    submitted: dict[int, tuple[int, Buffer]] = field(default_factory=dict)
+    """By chunk: the generation and the buffer that a job finds if it is submitted now."""
 
     def get_segment(self) -> Segment:
         segment = self.store.claim_own_segment()
@@ -61,6 +70,10 @@ class WeightPublisher:
         self._memory = memory
         self._slots: list[_Slot] = []
         self._copy = self._create_slot()
+        self._copy.is_shared = True
+        self._sharing_count = 0
+        """The jobs that copy chunks from before the first local request for their slot."""
+        self._waiting_requests: list[tuple[Link, WeightRequest]] = []
         self.sizes = self._copy.store.sizes
 
     @property
@@ -68,10 +81,11 @@ class WeightPublisher:
         return sum(slot.server.sent_bytes for slot in self._slots)
 
     def open_generation(self, generation: int) -> PublishedWeights:
-        """Reuse the latest closed segment, which the local workers still map."""
+        """Reuse the latest closed segment, which local workers still map, or the oldest buffers."""
         if all(slot.is_open for slot in self._slots):
             self._slots.append(self._create_slot())
-        slot = max((s for s in self._slots if not s.is_open), key=lambda s: s.store.generation)
+        closed = sorted((s for s in self._slots if not s.is_open), key=lambda s: s.store.generation)
+        slot = next((s for s in reversed(closed) if s.is_shared), closed[0])
         slot.is_open = True
         slot.store.start_generation(generation)
         functions = (partial(self._publish_chunk, slot), partial(self._copy_weights, slot.store))
@@ -83,10 +97,20 @@ class WeightPublisher:
 
     def handle_request(self, link: Link, request: WeightRequest) -> None:
         """The other generations' servers drop the link's earlier requests."""
+        requested = (s for s in self._slots if s.store.generation == request.generation)
+        private = next((slot for slot in requested if not slot.is_shared), None)
+        beacon = request.beacon
+        if (private or self._sharing_count) and beacon and self._memory.can_reach(beacon):
+            if private:
+                self._share_slot(private)
+            if self._sharing_count:
+                self._waiting_requests.append((link, request))
+                return
         for slot in (*self._slots, self._copy):
             slot.server.handle_request(link, request)
 
     def handle_close(self, link: Link) -> None:
+        self._waiting_requests = [item for item in self._waiting_requests if item[0] is not link]
         for slot in (*self._slots, self._copy):
             slot.server.handle_close(link)
 
@@ -95,47 +119,69 @@ class WeightPublisher:
         store = WeightStore(context.layout, context.run.precision, self._memory, 1 << 62)
         return _Slot(store, WeightServer(self._runtime, store))
 
+    def _share_slot(self, slot: _Slot) -> None:
+        store, generation = slot.store, slot.store.generation
+
+        def add_chunk(index: int, _: None) -> None:
+            if generation == store.generation and index in store.buffers:
+                store.add_chunk(index, store.digests[index], slot.get_segment())
+            self._sharing_count -= 1
+            while self._waiting_requests and not self._sharing_count:
+                self.handle_request(*self._waiting_requests.pop(0))
+
+        slot.is_shared = True
+        for index, (submitted_generation, buffer) in slot.submitted.items():
+            if submitted_generation == generation:
+                slot.submitted[index] = generation, (output := slot.view_chunk(index))
+                self._sharing_count += 1
+                job = partial(_copy_buffer, output, buffer)
+                self._runtime.submit(_get_queue_name(index), job, partial(add_chunk, index))
+
     def _copy_weights(self, source: WeightStore) -> int:
         generation = -self._context.create_id()
         self._copy.store.start_generation(generation)
 
         def copy_chunk(output: memoryview, buffer: Buffer, digest: bytes) -> tuple[bytes, None]:
-            output[:] = buffer
+            _copy_buffer(output, buffer)
             return digest, None
 
         for index, buffer in source.buffers.items():
             job = partial(copy_chunk, self._copy.view_chunk(index), buffer, source.digests[index])
-            self._submit_write(self._copy, index, job)
+            self._submit_write(self._copy, index, buffer, job)
         return generation
 
     def _publish_chunk(self, slot: _Slot, index: int, buffer: Buffer, needs_delta: bool) -> None:
-        previous = slot.store.generation - 1
-        holders = [s for s in self._slots if s.submitted_generations.get(index) == previous]
-        base = holders[0].view_chunk(index) if holders and needs_delta else None
-        output = slot.view_chunk(index)
+        generation = slot.store.generation
+        buffers = dict(s.submitted[index] for s in self._slots if index in s.submitted)
+        base = buffers.get(generation - 1) if needs_delta else None
+        output = slot.view_chunk(index) if slot.is_shared else None
 
         def write_chunk() -> tuple[bytes, Buffer | None]:
-            digest = compute_digest(buffer)
-            if base is None:
-                output[:] = buffer
-                return digest, None
-            if slot not in holders:
-                output[:] = base
-            return digest, replace_and_encode(output, buffer)
+            digest, delta = compute_digest(buffer), None
+            if base is not None:
+                delta = retain_buffer(replace_and_encode(_view_bytes(base).copy().data, buffer))
+            if output is not None:
+                _copy_buffer(output, buffer)
+            return digest, delta
 
-        self._submit_write(slot, index, write_chunk)
+        slot.submitted[index] = generation, buffer if output is None else output
+        self._submit_write(slot, index, buffer, write_chunk)
 
     def _submit_write(
-        self, slot: _Slot, chunk_index: int, write_chunk: Callable[[], tuple[bytes, Buffer | None]]
+        self,
+        slot: _Slot,
+        chunk_index: int,
+        buffer: Buffer,
+        write_chunk: Callable[[], tuple[bytes, Buffer | None]],
     ) -> None:
         """`write_chunk` returns the chunk's digest and its delta."""
         store, generation = slot.store, slot.store.generation
-        slot.submitted_generations[chunk_index] = generation
+        holder = slot.get_segment() if slot.is_shared else buffer
 
         def add_chunk(result: tuple[bytes, Buffer | None]) -> None:
             digest, delta = result
             if generation == store.generation:
-                store.add_chunk(chunk_index, digest, slot.get_segment())
+                store.add_chunk(chunk_index, digest, holder)
                 if delta:
                     store.add_delta(chunk_index, delta)
                 if len(store.buffers) == len(store.sizes) and slot is not self._copy:
@@ -143,4 +189,17 @@ class WeightPublisher:
                     self.latest_digests = WeightDigests(generation, digests)
                 slot.server.handle_new_chunks()
 
-        self._runtime.submit(f"deltas-{chunk_index % _QUEUE_COUNT}", write_chunk, add_chunk)
+        self._runtime.submit(_get_queue_name(chunk_index), write_chunk, add_chunk)
+
+
+def _get_queue_name(chunk_index: int) -> str:
+    return f"deltas-{chunk_index % _QUEUE_COUNT}"
+
+
+def _view_bytes(buffer: Buffer) -> Bytes:
+    return np.frombuffer(buffer, np.uint8)
+
+
+def _copy_buffer(output: memoryview, buffer: Buffer) -> None:
+    """A memoryview would hold the GIL while a spill file's pages are read."""
+    np.copyto(_view_bytes(output), _view_bytes(buffer))
