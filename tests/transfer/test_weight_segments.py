@@ -1,6 +1,7 @@
 """No process can change weights that another one uses in an open step."""
 
 import gc
+import mmap
 import re
 from pathlib import Path
 
@@ -36,6 +37,12 @@ def map_generation(store, source, other_generations=()):
     for index, digest in source.digests.items():
         store.add_chunk(index, digest, segment)
     return store
+
+
+def measure_mapped_bytes(owners):
+    names = "|".join(owner.segments.own.name for owner in owners)
+    pattern = rf" r--s .*(?:{names}).*\n(?:.*\n)*?Rss: +(\d+) kB"
+    return 1024 * sum(map(int, re.findall(pattern, Path("/proc/self/smaps").read_text())))
 
 
 def is_intact(store):
@@ -95,12 +102,21 @@ def test_an_owner_keeps_an_open_generation_while_it_maps_another(create_store):
 
 def test_a_reader_that_alternates_has_one_generation_resident(create_store):
     owners, reader = [write_generation(create_store(), g) for g in (1, 2)], create_store()
-    names = "|".join(owner.segments.own.name for owner in owners)
     for owner in owners * 2:
         assert is_intact(map_generation(reader, owner, (3 - owner.generation,)))
-        pattern = rf" r--s .*(?:{names}).*\n(?:.*\n)*?Rss: +(\d+) kB"
-        sizes = re.findall(pattern, Path("/proc/self/smaps").read_text())
-        assert 1024 * sum(map(int, sizes)) == pytest.approx(sum(reader.sizes), rel=0.02)
+        assert measure_mapped_bytes(owners) == pytest.approx(sum(reader.sizes), rel=0.02)
+
+
+def test_an_eviction_also_unmaps_chunks_that_were_read_after_theirs(create_store):
+    owner = write_generation(create_store(), 1)
+    reader = map_generation(create_store(), owner)
+    buffers = list(reader.buffers.values())
+    for index, buffer in enumerate(buffers[:-1]):
+        reader.evict_chunks([index])
+        compute_digest(buffer)
+    assert measure_mapped_bytes([owner])
+    reader.evict_chunks([len(buffers) - 1])
+    assert measure_mapped_bytes([owner]) <= mmap.PAGESIZE
 
 
 def test_a_reader_closes_the_segments_of_earlier_generations(create_store):

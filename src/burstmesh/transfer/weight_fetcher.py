@@ -86,8 +86,7 @@ class WeightFetcher:
         stripe = spec.relayed_stripe
         relayed = () if stripe is None else range(stripe, len(store.sizes), stripe_count)
         selected = dict.fromkeys([*needed, *relayed] if self.is_sequential else [*relayed, *needed])
-        for index in store.buffers.keys() - selected.keys():
-            store.evict_chunk(index)
+        store.evict_chunks(store.buffers.keys() - selected.keys())
         self._requested = {i: link for i, link in self._requested.items() if i in selected}
         self._missing = [{} for _ in spec.sources]
         for index in selected if stripe_count else ():

@@ -12,9 +12,9 @@ the digest of the result decides.
 """
 
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cache, lru_cache
-from itertools import accumulate
+from itertools import accumulate, chain
 
 from burstmesh.transfer.messages import Stripe
 from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_name
@@ -123,10 +123,14 @@ class WeightSegments:
     def unmap_chunk(self, segment: Segment, chunk_index: int) -> None:
         self._memory.unmap_range(segment, *self._get_range(segment, chunk_index))
 
-    def unmap_others(self, used: Collection[Segment]) -> None:
-        for segment in (self.own, *self._foreign.values()):
-            if segment and segment not in used:
-                self._memory.unmap_range(segment, 0, len(segment.memory))
+    def unmap_others(self, kept: Mapping[int, Segment]) -> None:
+        """Unmap all but the `kept` chunks. A page fault also maps its neighbors."""
+        for segment in filter(None, (self.own, *self._foreign.values())):
+            ranges = [self._get_range(segment, i) for i in sorted(kept) if kept[i] is segment]
+            bounds = [0, *chain.from_iterable(ranges), len(segment.memory) - self._table_bytes]
+            for start, stop in zip(bounds[::2], bounds[1::2], strict=True):
+                if start < stop:
+                    self._memory.unmap_range(segment, start, stop)
 
     def close_foreign(self, kept_generations: Collection[int]) -> None:
         self._foreign = {

@@ -141,19 +141,21 @@ class WeightStore:
         while self.delta_bytes > self._max_delta_bytes:
             self.delta_bytes -= len(self.deltas.pop(next(iter(self.deltas))))
 
-    def evict_chunk(self, chunk_index: int) -> None:
-        del self.buffers[chunk_index]
-        self.held_mask &= ~(1 << chunk_index)
-        self.shareable_mask &= self.held_mask
-        self._set_segment(chunk_index, None)
+    def evict_chunks(self, chunk_indices: Collection[int]) -> None:
+        for chunk_index in chunk_indices:
+            del self.buffers[chunk_index]
+            self.mapped_segments.pop(chunk_index, None)
+            self.held_mask &= ~(1 << chunk_index)
+        if chunk_indices:
+            self.shareable_mask &= self.held_mask
+            self.segments.unmap_others(self.mapped_segments)
 
     def _drop_unused_segments(self) -> None:
         """A former or dead aggregator would otherwise leave a further copy on its host."""
         generations = [self.generation, *self._other_generations]
         if len(self.buffers) == len(self.chunk_indices):
             self.segments.clear_own(generations)
-            # A cancelled job may have mapped some of their pages again.
-            self.segments.unmap_others(set(self.mapped_segments.values()))
+            self.segments.unmap_others(self.mapped_segments)
         else:
             generations.append(self.generation - 1)
         self.segments.close_foreign(generations)

@@ -54,6 +54,7 @@ class AttemptContext:
     verifier: WeightVerifier
     checkpoint_bytes: int
     """The limit on a loaded checkpoint and the boundary values queued on a link together."""
+    keeps_weights: bool
 
 
 class AttemptRunner:
@@ -185,7 +186,9 @@ class AttemptRunner:
         verifier, max_queued_bytes = self._context.verifier, self._context.checkpoint_bytes // 4
         save = partial(self._save_boundary, message, values, max_queued_bytes)
         is_remote = self._checkpoint_spec and self._checkpoint_spec.is_remote
-        if message.kind == "activation":
+        if not self._context.keeps_weights:  # The executor has verified them.
+            save()
+        elif message.kind == "activation":
             stage_indices = range(self._verified_stage_count, message.stage_index)
             self._verified_stage_count = max(self._verified_stage_count, message.stage_index)
             verifier.verify_stages(stage_indices, save)

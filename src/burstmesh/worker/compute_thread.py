@@ -171,6 +171,8 @@ class _JobRun:
         chunk_count = len(executor.engine.layout.gradient_chunks)
         self._batch_size = int(np.clip(chunk_count // _MIN_BATCH_COUNT, *_SUM_BATCH_RANGE))
         self._emitter = SumEmitter(job, executor.run.model.engine == "native")
+        self._stage_chunks: set[int] = set()
+        """Those of the stage whose weights the listener was last asked for."""
         self._saved_at_s = 0.0
         self._boundary: tuple[BoundaryKind, int] | None = None
         self._saves_boundary = False
@@ -210,7 +212,10 @@ class _JobRun:
         self._post(partial(self._listener.handle_job_exit, failure))
 
     def get_weights(self, chunk: Chunk) -> Buffer:
-        if not self._executor.plan.keeps_weights:
+        is_expected = chunk.index in self._stage_chunks and chunk.index in self.job.weights
+        if not (self._executor.plan.keeps_weights or is_expected):
+            stages = ({c.index for c in cs} for cs in self._executor.engine.layout.stage_chunks)
+            self._stage_chunks = next(indices for indices in stages if chunk.index in indices)
             self._post(partial(self._listener.handle_weights_needed, chunk.index))
         return self._wait_for("waiting", lambda: self.job.weights.get(chunk.index))
 

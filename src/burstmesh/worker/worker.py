@@ -111,7 +111,13 @@ class WorkerStateMachine:
             partial(self.handle_boundary_mismatch, is_loaded=False),
             partial(peer_link.send, messages.HostFault("stage boundary")),
         )
-        fields = (self._connections, self, self._verifier, plan.attempt_checkpoint_bytes)
+        fields = (
+            self._connections,
+            self,
+            self._verifier,
+            plan.attempt_checkpoint_bytes,
+            plan.keeps_weights,
+        )
         context = AttemptContext(runtime, resources.compute, *fields) if resources.compute else None
         self._services = WorkerServices(
             layout, plan, self._budget, self.store, self._fetcher, self._server, context
