@@ -39,9 +39,32 @@ Variants alternated; the cells have all three runs. Every instruction set gives 
 
 `scalar` took 147 s. Mirroring and packing each add about 7% to the tile's time.
 
-In the AVX2 float tile, GCC 12 reloaded one sum from the stack in every iteration. With the third vector of `b` as a memory operand, a square
-matrix takes 0.307 s instead of 0.357 (medians of nine; ranges 0.25 to 0.56 and 0.34 to 0.57), so a step takes 54 to 78 s. The engine has the same tile.
-GCC still stores the sums in every iteration. Literal tile arguments did not stop that, and `-fira-region` gained nothing more.
+## The AVX2 tile
+
+A Zen 3 core at 3.2 GHz has two FMA units of 8 lanes: 102 GFLOP/s, and 101 measured. **The roofline is 44 CPU-seconds a step** for GPT-2 355M,
+40 for the recipe's Llama (4.0 TFLOP), and 324 at 1.3B (32.7 TFLOP). The products ran at 0.51 of it. The tile needs all 16 registers, and GCC 12
+stored every sum to the stack in every iteration.
+
+The vCPUs share cores with other work, so the peak moved between 70 and 100 GFLOP/s. Builds therefore alternated from call to call in one process,
+with a peak loop after each call, at a load of 55 to 70. No variant changes a bit.
+
+| Change | GFLOP/s for 1,024 x 1,024, 1,024 x 4,096 and 4,096 x 1,024: before | After | Kept |
+|---|---|---|---|
+| The loop in assembly | 35, 39, 51 | 59, 61, 74 | Yes |
+| Pieces of 128 depths, so that `b` stays in L1 | 59, 61, 74 | 57, 59, 79 | No |
+| Pieces of 64 | 59, 61, 74 | 56, 57, 71 | No |
+| A lower triangle skips a strip's columns above the diagonal | 63, 57, 69 | 64, 58, 70 | Yes |
+| Blocks of 192 lanes instead of 96 | 64, 58, 70 | 64, 58, 69 | No |
+
+Three attempts in C failed to remove the stores: a memory operand for one vector of `b` (14% faster on Zen 5), `-fira-region`, and literal tile arguments with a `do` loop.
+I also expected L2's bandwidth to be the next limit, at 21 bytes a cycle. The pieces show that it is not.
+
+| Shape | 256 x 1,024 | 1,024² | 1,024 x 3,072 | 4,096 x 1,024 | 512 x 2,048 | 2,048² | 2,048 x 6,400 | 6,400 x 2,048 |
+|---|---|---|---|---|---|---|---|---|
+| Share of the peak, before | 0.49 | 0.56 | 0.52 | 0.58 | 0.54 | 0.59 | 0.56 | 0.59 |
+| After | 0.76 | 0.86 | 0.83 | 0.90 | 0.84 | 0.89 | 0.89 | 0.83 |
+
+The last four are the shapes of 1.3B. The AVX-512 modules' loops have no vector spill. [avx2-tile.md](avx2-tile.md) has the engine's gain.
 
 ## Latency
 
@@ -59,8 +82,56 @@ GCC still stores the sums in every iteration. Literal tile arguments did not sto
 A clipped step has the third row's latency, since the clipping factor enters the momentum. Early work stops once the chunks so far
 exceed `clip_norm`.
 
+### On AVX2
+
+The same benchmark with the gradient delay, on a 32-vCPU Zen 3 that ran these six cases at once and nothing else. Commits b32b56b7 and 4967d9b0 alternated.
+The second has the assembly tile, and seven direction threads instead of three. They share one queue: with fixed shares, each would get one
+of a Llama block's seven matrices, whose costs differ 15 times. Each cell is a first step, so it includes page faults.
+
+| Model, cores | Gather, s | Latency before, s | After | CPU-seconds before | After |
+|---|---|---|---|---|---|
+| 355M, 8 | 5 | 20.9, 20.0, 16.6 | 9.3, 9.0, 7.0 | 128, 124, 107 | 90, 86, 75 |
+| 355M, 8, clipped | 5 | 21.9, 21.8, 20.1 | 11.9, 11.4, 10.4 | 128, 125, 117 | 88, 83, 79 |
+| 355M, 3, clipped | 0 | 36.9, 37.5, 33.8 | 25.0, 24.7, 21.5 | 110, 112, 101 | 74, 74, 65 |
+| The recipe's Llama, 4 | 5 | 23.8, 23.8, 21.1 | 15.5, 14.8, 11.6 | 106, 106, 96 | 77, 74, 62 |
+| 4 blocks of 1.3B, 8 | 0 | 26.4, 27.4, 24.3 | 16.2, 15.8, 12.4 | 141, 142, 132 | 103, 97, 82 |
+| 1 block of 1.3B, 1 | 0 | 34.8, 35.0, 30.2 | 24.0, 24.8, 20.0 | 35, 35, 30 | 24, 25, 20 |
+
+Eight cores are 2.1 times as fast as three, not 2.7. They are 92% busy, but each is slower, as hardware threads would be. The event thread's
+longest delay rose from 22-99 ms to 30-113.
+The threads were not timed apart from the tile.
+
+| CPU-seconds of a step at 355M, from `perf` at a load of 68 | |
+|---|---|
+| The tile | 58 |
+| Packing, mirroring and epilogues | 5.7 |
+| BLAKE3 of the state, the versions and the gradient | About 3.5 |
+| Page faults, from the third step on | 1 to 2.3 |
+| Decoding, with the norm, the blend, and the update in the preview and in the application | 1.4 |
+| Prediction, copies and encoding of the next version | 0.9 |
+
+So everything but the products takes 7 to 8 s, and only hashing is worth a look.
+
+**A clipped step repeats little but overlaps nothing.** The benchmark's step exceeds `clip_norm` with its first chunks, so it wastes no work. A step whose norm is
+1.1 times `clip_norm`, spread evenly, would discard what was computed during 83% of the gather. Its latency is the same: stale directions leave the queue.
+
+## Which peers set the pace
+
+With the delay, a step takes at least the longer of its computation and its exchange plus this latency. In the recipe, 16 labs of 120 cores compute 2,048
+sequences: 6 s with Zen 5 workers (5.6 s an attempt), and 21 s with Zen 3 (20 s). `plan` gives 9.4 s for links of 1 Gbit/s.
+
+| Peer | From the first chunk to the record | With Zen 5 workers | With Zen 3 workers |
+|---|---|---|---|
+| 4 cores, `avx2` | 17 to 21 s, measured | **Doubles the step** | Ties with the computation |
+| 8 cores, `avx2` | 12 to 14 s, measured for GPT-2 | **Sets the pace** | Does not |
+| 4 cores, `avx512bf16` | The gather, or 5 s, estimated from the CPU-seconds above | Only if the step is clipped | Does not |
+
+At 1.3B, the shapes' rates give about 390 CPU-seconds on AVX2: 49 s on 8 cores. An attempt costs under four times as much as at 355M, and Muon eight times.
+
 ## Not built
 
-- **Owners or the pool compute the directions.** Four cores need at least 5 s a step with `avx512bf16` and 15 s with `avx2`. Only such an
-  AVX2 peer can set the pace. An owner's result would add 29% to the WAN's bytes by an earlier estimate, and voters would not compute it themselves.
+- **Owners or the pool compute the directions.** Only this would help AVX2 peers and 1.3B, since the tile has at most 20% left. An owner's result would add 29% to the WAN's
+  bytes by an earlier estimate, and voters would not compute it themselves.
+- **An earlier clipping factor.** Owners could announce their chunks' square sums, but the reduction and the gather overlap, so the last sum is late. Clipping
+  Muon's matrices by the previous step's norm would allow the overlap, with other bits than `clip_grad_norm_`.
 - **int8 products in the last iterations** could save about a third, but would not be `torch.optim.Muon`'s arithmetic.
