@@ -222,9 +222,10 @@ class Scheduler:
             self.step.record_event("resume", worker)
 
     def _holds_only_other_sums(self, report: Report) -> bool:
-        """The state that starts a new attempt also drops the sums of another generation."""
+        """The state that starts a new attempt drops the sums of ended tasks and of other steps."""
         is_finished = {attempt.state for attempt in report.attempts} == {"finished"}
-        return is_finished and report.generation != self.step.generation
+        attempts = (self.attempts.get(attempt.role_id) for attempt in report.attempts)
+        return is_finished and not any(a and a.task.role is a for a in attempts)
 
     def _add_part(self, task: Task, indices: range, mask: int) -> Task:
         part = dataclasses.replace(

@@ -1,0 +1,92 @@
+"""A pool with two open steps, in simulated time. `finish_step` checks every sum of both."""
+
+import pytest
+
+from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
+from burstmesh.testbed.simulator.runner import run_pool_seed
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
+
+REMOTE_HOSTS = {"workers_per_machine": 3, "core_count": 2, "has_host_aggregators": True}
+PROFILES = {
+    "local": {"workers_per_machine": 0, "core_count": 4},
+    "remote": REMOTE_HOSTS | {"version_counts": (2,)},
+    "mixed": REMOTE_HOSTS | {"version_counts": (2, 1)},
+    "serial": REMOTE_HOSTS,
+}
+CORE_COUNT = 4
+
+
+def create_pool(shard_count, profile="remote", **settings):
+    settings = {"workers": 6, "get_bits": lambda _: 5.0} | settings
+    return create_warm_pool(shard_count, profile=PROFILES[profile], **settings)
+
+
+def start_two_steps(simulated):
+    """Return them once both have a running attempt."""
+    steps = simulated.start_step(), simulated.start_step(keeps_previous=True)
+    simulated.wait_until(lambda: all(step.scheduler.running for step in simulated.pool.steps))
+    return steps
+
+
+@pytest.mark.parametrize("profile", ["local", "remote"])
+def test_the_next_step_fills_a_nearly_empty_last_round(profile):
+    simulated, step_count = create_pool(CORE_COUNT + 1, profile), 6
+    serial_rate = simulated.pool.get_capacity().throughput.shards_per_s
+    started_at = simulated.world.time
+    duration_s = simulated.run_overlapped_steps(step_count)[-1] - started_at
+    assert duration_s < 1.15 * step_count * (CORE_COUNT + 1) / CORE_COUNT * SHARD_S
+    counters, capacity = simulated.pool.get_status().counters, simulated.pool.get_capacity()
+    assert counters["step_switch"] and "retry" not in counters
+    assert capacity.throughput.shards_per_s == pytest.approx(serial_rate, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("profile", "cap_bytes", "expected_count"),
+    [("mixed", 2 * 10**9, 2), ("serial", 2 * 10**9, 1), ("remote", 10**9, 1), ("local", 10**9, 1)],
+)
+def test_a_pool_without_the_memory_holds_one_step(profile, cap_bytes, expected_count):
+    simulated = create_pool(CORE_COUNT + 1, profile, cap_bytes=cap_bytes)
+    assert simulated.pool.get_capacity().max_open_steps == expected_count
+    simulated.run_overlapped_steps(3)
+
+
+@pytest.mark.parametrize("worker_count", [CORE_COUNT, CORE_COUNT + 2])
+def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(worker_count):
+    simulated = create_pool(3, "local", workers=worker_count, plan={"max_threads": CORE_COUNT})
+    older, newer = start_two_steps(simulated)
+    simulated.advance_time(0.6 * SHARD_S)
+    simulated.launcher.refuses_launches = True
+    simulated.get_worker(next(iter(simulated.pool.steps[0].scheduler.running))).stop("killed")
+    assert simulated.finish_step(step=older) < 1.25 * SHARD_S
+    simulated.finish_step(step=newer)
+    assert simulated.counters["preemption"] == (worker_count == CORE_COUNT)
+
+
+def test_one_worker_finishes_the_older_step_while_its_buffers_are_full_of_the_newer(monkeypatch):
+    simulated = create_pool(2, "local", workers=1, cap_bytes=2 * 10**9, get_bits=lambda _: 40.0)
+    newer = simulated.start_step(3)
+    reducer = simulated.pool.step.collector.reducer
+    with monkeypatch.context() as patch:
+        patch.setattr(reducer, "handle_offer", lambda *_: None)
+        running = simulated.pool.step.scheduler.running
+        simulated.wait_until(lambda: any(a.state == "blocked" for a in running.values()))
+        older = simulated.start_step(2, keeps_previous=True)
+        assert simulated.finish_step(step=older) < 3 * SHARD_S
+    assert simulated.counters["preemption"] == 1 and not newer.sums
+    simulated.finish_step(step=newer)
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "slowed"])
+@pytest.mark.parametrize("step_index", [0, 1])
+def test_both_steps_outlast_a_fault_of_either_aggregator(fault, step_index):
+    simulated = create_pool(2 * CORE_COUNT + 1)
+    steps = start_two_steps(simulated)
+    aggregator, _ = simulated.pool.steps[step_index].topology.aggregators.values()
+    simulated.apply_fault(simulated.get_worker(aggregator), fault)
+    for step in steps:
+        simulated.finish_step(6 * SHARD_S, step)
+
+
+def test_scenarios_with_two_open_steps():
+    outcomes = [run_pool_seed(FIRST_OVERLAP_SEED + index) for index in range(4)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 4
