@@ -6,11 +6,16 @@ from statistics import median_low
 
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
-from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts, share_cores
+from burstmesh.pool.scheduling.threads import (
+    count_needed_threads,
+    divide_threads,
+    prefer_late_attempts,
+    share_cores,
+)
 from burstmesh.pool.sources import Attempt
 
-_MAX_LAG = 0.25
-"""In shards: how much later than the typical CPU set an attempt of the older step may end."""
+_MAX_LAG = 0.1
+"""In shards: how far behind the typical CPU set the older step's attempts keep a single thread."""
 
 
 def assign_threads(estimator: Estimator, schedulers: Sequence[Scheduler]) -> None:
@@ -20,35 +25,43 @@ def assign_threads(estimator: Estimator, schedulers: Sequence[Scheduler]) -> Non
         for scheduler in schedulers
         if all(task.lost_workers or task.is_audit for task in scheduler.list_queued())
     }
-    oldest_step = schedulers[0].step.step_id.step
+    oldest_step, typical_work = schedulers[0].step.step_id.step, math.inf
     cpu_sets = dict.fromkeys(worker.cpu_set for worker in estimator.running)
-    deadline = math.inf
     if len(schedulers) > 1 and cpu_sets and oldest_step in last_round_steps:
-        works = (estimator.get_remaining_works(cpu_set, oldest_step) for cpu_set in cpu_sets)
-        deadline = median_low(max(w.values(), default=0.0) for w in works) + _MAX_LAG
+        set_works = (estimator.get_remaining_works(cpu_set, oldest_step) for cpu_set in cpu_sets)
+        typical_work = median_low(max(works.values(), default=0.0) for works in set_works)
     thread_counts: dict[Attempt, int] = {}
     for cpu_set in cpu_sets:
-        attempts = list(estimator.get_remaining_works(cpu_set))
-        limits = (cpu_set.core_count, estimator.max_threads)
-        older = [a for a in attempts if a.step == oldest_step and a.state != "blocked"]
-        newer = [a for a in attempts if a.step != oldest_step]
+        limits, running = (
+            (cpu_set.core_count, estimator.max_threads),
+            estimator.get_remaining_works(cpu_set),
+        )
+        older = [a for a in running if a.step == oldest_step]
+        newer = [a for a in running if a.step != oldest_step and not (older and _lacks_weights(a))]
+        older = [a for a in older if not (newer and a.state == "blocked")]
+        attempts = older + newer
+        works = [attempt.remaining_work for attempt in attempts]
+        indices = [i for i, a in enumerate(attempts) if _can_use_threads(estimator, a)]
+        retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]
         if older and newer:
             demands = [
-                math.ceil(a.remaining_work / deadline) if _can_use_threads(estimator, a) else 1
-                for a in older
+                count_needed_threads(works[i], typical_work + _MAX_LAG, i in retry_indices)
+                if i in indices
+                else 1
+                for i in range(len(older))
             ]
-            attempts, works_left = older + newer, [a.remaining_work for a in older + newer]
-            counts = share_cores(works_left, demands, *limits)
+            counts = share_cores(works, demands, *limits)
         else:
-            works_left = [attempt.remaining_work for attempt in attempts]
-            counts = divide_threads(works_left, *limits)
-            indices = [i for i, a in enumerate(attempts) if _can_use_threads(estimator, a)]
+            counts = divide_threads(works, *limits)
             if indices and attempts[0].step in last_round_steps:
-                retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]
-                prefer_late_attempts(works_left, counts, indices, *limits, retry_indices)
+                prefer_late_attempts(works, counts, indices, *limits, retry_indices)
         thread_counts |= zip(attempts, counts, strict=True)
     for attempt in estimator.running.values():
         attempt.thread_count = thread_counts.get(attempt, 1)
+
+
+def _lacks_weights(attempt: Attempt) -> bool:
+    return attempt.state == "waiting" and bool(attempt.worker.report.requested_weights)
 
 
 def _can_use_threads(estimator: Estimator, attempt: Attempt) -> bool:

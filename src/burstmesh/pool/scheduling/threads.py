@@ -1,5 +1,6 @@
 """How the attempts of one CPU set share its cores. Work and time are in shards on one core."""
 
+import math
 from collections.abc import Collection, Iterable, Sequence
 
 SERIAL_FRACTION = 0.06
@@ -35,15 +36,24 @@ def divide_threads(works: Sequence[float], core_count: int, max_threads: int) ->
     return counts
 
 
+def count_needed_threads(work: float, typical_work: float, is_retry: bool) -> float:
+    """An attempt needs enough to end with one that has `typical_work` and one thread.
+
+    A retry must catch up within about two report intervals, since its group sends nothing before.
+    """
+    ending_count = work / max(_LATE_FACTOR * typical_work, 1e-9)
+    return max(ending_count, (work - typical_work) / _MIN_LAG if is_retry else 0.0)
+
+
 def share_cores(
-    works: Sequence[float], demands: Sequence[int], core_count: int, max_threads: int
+    works: Sequence[float], demands: Sequence[float], core_count: int, max_threads: int
 ) -> list[int]:
     """Divide the cores between two steps. The first attempts are the older one's, with `demands`.
 
     The newer step gets the remaining cores, and its least advanced attempts pause without one.
     """
     older, newer = works[: len(demands)], works[len(demands) :]
-    counts = [min(max(1, demand), max_threads) for demand in demands]
+    counts = [min(max(1, math.ceil(demand)), max_threads) for demand in demands]
     older_core_count = max(min(sum(counts), core_count), core_count - len(newer))
     if older_core_count != sum(counts):
         counts = divide_threads(older, older_core_count, max_threads)
@@ -64,17 +74,13 @@ def prefer_late_attempts(
     """Pause the most advanced attempts, and give their cores to those far behind.
 
     A chunk's sum needs every attempt, so one late attempt leaves the links idle, and then
-    overloads them. Only the attempts with `late_indices` can use further threads now. They get
-    enough to end with the others. One with `retry_indices` gets enough to catch up within about two
-    report intervals, since its group sends nothing until then.
+    overloads them. Only the attempts with `late_indices` can use further threads now.
     """
     mean_work = sum(works) / sum(counts)
 
     def measure_lateness(index: int) -> float:
         """Return the threads that the attempt needs, relative to those that it has."""
-        ending_count = works[index] / max(_LATE_FACTOR * mean_work, 1e-9)
-        catching_count = (works[index] - mean_work) / _MIN_LAG * (index in retry_indices)
-        return max(ending_count, catching_count) / counts[index]
+        return count_needed_threads(works[index], mean_work, index in retry_indices) / counts[index]
 
     leaders = sorted((i for i, n in enumerate(counts) if n == 1), key=works.__getitem__)
     while indices := [i for i in late_indices if 0 < counts[i] < max_threads]:
