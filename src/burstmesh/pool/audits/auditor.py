@@ -21,6 +21,7 @@ from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import is_independent
+from burstmesh.pool.scheduling.eligibility import Eligibility
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment, Attempt
 from burstmesh.pool.weights.publisher import PublishedWeights
@@ -231,10 +232,11 @@ class Auditor:
             if not attempt.task.is_audit:
                 self._add_attempt(attempt).is_reported |= attempt.report is not None
         has_added, queue = False, list[Audit]()
+        eligibility = self._scheduler.create_eligibility()
         for audit in self._iterate_audits():
             uses_worker = uses_verifier = False
             if audit.needs_repetition and self._find_reason(audit):
-                uses_worker, uses_verifier = self._choose_repeaters(audit)
+                uses_worker, uses_verifier = self._choose_repeaters(audit, eligibility)
             queue += [audit] * uses_verifier
             if not uses_worker:
                 self._remove_task(audit)
@@ -299,7 +301,7 @@ class Auditor:
         has_result = audit.lineages or (audit.is_reported and not audit.original.is_complete)
         return reason if has_result and audit.assignment in self._open else None
 
-    def _choose_repeaters(self, audit: Audit) -> tuple[bool, bool]:
+    def _choose_repeaters(self, audit: Audit, eligibility: Eligibility) -> tuple[bool, bool]:
         """Return whether a worker, and whether the verifier, computes the next repetition.
 
         Both do once it is late. A task's estimated duration grows in a long step, which must
@@ -310,14 +312,14 @@ class Auditor:
         audit.deadline = min(deadline, audit.deadline or deadline)
         parties, repetitions = audit.list_parties(), audit.list_complete()
         is_running = audit.task is not None and audit.task.role is not None
-        eligible = scheduler.list_eligible(parties) if not is_running else []
+        eligible = None if is_running else next(eligibility.iterate_workers(parties), None)
         if audit.assignment not in self._open or not (is_running or eligible):
             return False, True
         if len(audit.indices) > context.plan.max_shards:  # The task began under a larger plan.
             return False, True
         is_routine = not (repetitions or self._shared.ties.can_decide(audit))
         manager = self._manager
-        has_remote = is_running or not all(map(manager.is_on_peer_machine, eligible))
+        has_remote = not (eligible and manager.is_on_peer_machine(eligible))
         prefers_worker = (
             any(map(manager.is_on_peer_machine if has_remote else manager.is_peer_host, parties))
             or any(result.worker is None for result in repetitions)
@@ -375,7 +377,8 @@ class Auditor:
         if self._shared.ties.is_tie(audit, verdict):
             audit.assignment.is_rejected = True
             is_open = audit.assignment in self._open
-            voters = [] if is_open else self._scheduler.list_eligible(audit.list_parties())
+            eligibility = self._scheduler.create_eligibility()
+            voters = [] if is_open else list(eligibility.iterate_workers(audit.list_parties()))
             self._shared.ties.add_tie(audit, verdict, voters)
             return
         if winner.failure:

@@ -4,10 +4,11 @@ The tasks of one host are summed there first. Above that, the chunks are divided
 with a tree of its own, so that many hosts share the traffic.
 """
 
+import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
-from functools import reduce
+from functools import cached_property, reduce
 from operator import or_
 
 from burstmesh.pool.context import PoolContext, Worker
@@ -108,6 +109,9 @@ class Placement:
         self._node_counts: Counter[Worker] = Counter()
         self._host_loads: Counter[str] = Counter()
         """The nodes on each host that receive from other hosts."""
+        self._servers = list(topology.servers)
+        self._heaps: dict[bool, list[tuple[int, ...]]] = {}
+        """The servers' ranks by `Node.is_local`. A rank only grows, so it is updated at the top."""
         for node in nodes:
             if node.role:
                 self._add_node(node, node.role.worker)
@@ -125,28 +129,55 @@ class Placement:
     def choose_worker(self, node: Node) -> Worker | None:
         hosts = Counter(child.role.worker.memory_domain for child in node.children if child.role)
         home = hosts.most_common(1)[0][0] if hosts and node.is_local else None
-        aggregator = self._topology.aggregators.get(home) if home else None
-        worker = min(
-            (
-                worker
-                for worker in self._topology.servers
-                if self._node_counts[worker] < worker.plan.max_nodes
-                and self._topology.can_hold(node, worker)
-                and self.is_reachable(node, worker)
-            ),
-            key=lambda worker: (
-                worker.memory_domain != home,
-                0 if worker.memory_domain == home else self._get_load(worker),
-                -worker.plan.sum_bytes if node.is_local else 0,
-                worker in self._running,
-                self._node_counts[worker],
-                worker is not aggregator,
-            ),
-            default=None,
-        )
-        if worker:
+        worker = self._choose_at_home(node, home) if home else None
+        if worker := worker or self._choose_least_loaded(node):
             self._add_node(node, worker)
         return worker
+
+    @cached_property
+    def _domain_servers(self) -> defaultdict[str, list[Worker]]:
+        servers: defaultdict[str, list[Worker]] = defaultdict(list)
+        for worker in self._servers:
+            servers[worker.memory_domain].append(worker)
+        return servers
+
+    def _choose_at_home(self, node: Node, home: str) -> Worker | None:
+        aggregator, workers = self._topology.aggregators.get(home), self._domain_servers[home]
+        return min(
+            (w for w in workers if self._can_take(node, w) and self.is_reachable(node, w)),
+            key=lambda worker: (*self._rank_on_host(node, worker), worker is not aggregator),
+            default=None,
+        )
+
+    def _choose_least_loaded(self, node: Node) -> Worker | None:
+        def rank_server(index: int) -> tuple[int, ...]:
+            worker = self._servers[index]
+            return self._get_load(worker), *self._rank_on_host(node, worker), index
+
+        if (heap := self._heaps.get(node.is_local)) is None:
+            heap = self._heaps[node.is_local] = sorted(map(rank_server, range(len(self._servers))))
+        unreachable, chosen = [], None
+        while heap and not chosen:
+            worker, rank = self._servers[heap[0][-1]], rank_server(heap[0][-1])
+            if not self._can_take(node, worker):
+                heapq.heappop(heap)
+            elif rank != heap[0]:
+                heapq.heapreplace(heap, rank)
+            elif self.is_reachable(node, worker):
+                chosen = worker
+            else:
+                unreachable.append(heapq.heappop(heap))
+        for rank in unreachable:
+            heapq.heappush(heap, rank)
+        return chosen
+
+    def _can_take(self, node: Node, worker: Worker) -> bool:
+        has_room = self._node_counts[worker] < worker.plan.max_nodes
+        return has_room and self._topology.can_hold(node, worker)
+
+    def _rank_on_host(self, node: Node, worker: Worker) -> tuple[int, ...]:
+        sum_bytes = worker.plan.sum_bytes if node.is_local else 0
+        return -sum_bytes, worker in self._running, self._node_counts[worker]
 
     def _get_load(self, worker: Worker) -> int:
         """An attempt on a lone core counts as a node, since each further node delays it."""

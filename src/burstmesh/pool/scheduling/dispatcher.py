@@ -7,7 +7,7 @@ A dispatch estimates each CPU set once. Each retry then updates only the sets th
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 from statistics import median_low
 
@@ -49,6 +49,7 @@ class Dispatcher:
         self._estimator = estimator
         self._scheduler = scheduler
         self._step = scheduler.step
+        self._eligibility = scheduler.create_eligibility()
         self._servers: Collection[Worker] = ()
         self._median_remaining_s: float | None = None
         """Of the running attempts, once the current dispatch has needed it."""
@@ -57,7 +58,7 @@ class Dispatcher:
         """`servers` are the workers that others depend on, which get an attempt last."""
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
-        self._median_remaining_s = None
+        self._median_remaining_s, self._eligibility = None, scheduler.create_eligibility()
         ranking = self._start_queued()
         if scheduler.list_queued() and not ranking.has_spare:
             connected_ids = {worker.name for worker in self._manager.connected.values()}
@@ -116,7 +117,8 @@ class Dispatcher:
         tasks = [task for task in queued if not task.is_audit]
         ranking = CpuSetRanking(states, self._estimate_launches(states))
         for task in [task for task in queued if task.is_audit]:
-            self._start_audit(task, ranking)
+            if not (self._start_audit(task, ranking) or ranking.has_spare):
+                break
         queued_count = _count_queued_shards(queued)
         for task in [task for task in tasks if task.lost_workers]:
             queued_count -= self._start_retry(task, ranking, queued_count)
@@ -178,14 +180,29 @@ class Dispatcher:
         delays = self._manager.launches.estimate_delays()
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
-    def _start_audit(self, task: Task, ranking: CpuSetRanking) -> None:
-        """A state prefers its fast workers, so it is created from the independent ones alone."""
-        scheduler = self._scheduler
-        if not (ranking.has_spare or scheduler.list_idle()):
-            return
-        eligible = scheduler.list_eligible(task.avoided_workers)
-        for spare in _rank_spares(self._create_states(eligible))[:1]:
+    def _start_audit(self, task: Task, ranking: CpuSetRanking) -> bool:
+        """Return whether a worker was found."""
+        if spare := next(self._iterate_audit_spares(task, ranking.iterate_states()), None):
             self._start_on_worker(task, spare.idle[0], ranking)
+        return spare is not None
+
+    def _iterate_audit_spares(
+        self, task: Task, states: Iterable[CpuSetState]
+    ) -> Iterator[CpuSetState]:
+        """A state prefers its fast workers, so it is created from the independent ones alone."""
+        is_eligible, running = (
+            self._eligibility.create_filter(task.avoided_workers),
+            self._estimator.running,
+        )
+        for state in states:
+            idle = [w for w in state.workers if w in state.idle_delays and w not in running]
+            if any(map(is_eligible, idle)):
+                workers, delays = (
+                    filter(is_eligible, state.workers),
+                    {w: state.idle_delays[w] for w in idle},
+                )
+                parts = create_states(self._estimator, workers, self._step.step_id.step, delays)
+                yield from (part for part in parts if part.idle)
 
     def _start_on_worker(self, task: Task, worker: Worker, ranking: CpuSetRanking) -> None:
         if (state := ranking.find_state(worker.cpu_set)) and worker in state.idle:
@@ -266,10 +283,8 @@ class Dispatcher:
             factor = _MOVE_FACTOR ** min(1 + len(task.lost_workers), 32)
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             # A move that only balances the load delays the task's next sum, so it needs free cores.
-            is_impaired = estimator.is_impaired(task.role)
-            is_audit = task.is_audit and ranking.has_spare
-            eligible = self._list_audit_spares(task) if is_audit else ranking.iterate_spares()
-            usable = (s for s in eligible if is_impaired or s.has_free_cores)
+            usable = ranking.iterate_spares(needs_free_cores=not estimator.is_impaired(task.role))
+            usable = self._iterate_audit_spares(task, usable) if task.is_audit else usable
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if (
@@ -320,11 +335,11 @@ class Dispatcher:
         delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
         if delay_s <= 0 or not attempt.worker.report.requested_weights:
             return None
-        eligible = set(scheduler.list_eligible(task.avoided_workers)) if task.is_audit else None
+        is_eligible = self._eligibility.create_filter(task.avoided_workers)
         for spare in ranking.iterate_spares():
             for worker in spare.idle:
                 wait_s = self._estimate_weight_wait_s(worker, attempt.work)
-                if wait_s < math.inf and (eligible is None or worker in eligible):
+                if wait_s < math.inf and (not task.is_audit or is_eligible(worker)):
                     end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
                     remaining_s = scheduler.estimate_remaining_s(task) + delay_s
                     return worker if factor * (end_s + wait_s) < remaining_s else None
@@ -338,11 +353,6 @@ class Dispatcher:
             return 0.0
         finished = None if context.plan.keeps_weights else self._scheduler.finished.get(worker)
         return finished.weight_wait_s if finished and finished.work >= work else math.inf
-
-    def _list_audit_spares(self, task: Task) -> list[CpuSetState]:
-        return _rank_spares(
-            self._create_states(self._scheduler.list_eligible(task.avoided_workers))
-        )
 
     def _estimate_replacement_s(self, attempt: Attempt) -> float:
         """Return when the task would end on a new launch in place of the attempt's worker."""
@@ -366,11 +376,6 @@ def _list_homes(task: Task) -> set[str]:
 
 def _count_queued_shards(tasks: Iterable[Task]) -> int:
     return sum(len(task.indices) for task in tasks if not task.role)
-
-
-def _rank_spares(states: list[CpuSetState]) -> list[CpuSetState]:
-    spares = (state for state in states if state.idle)
-    return sorted(spares, key=lambda state: state.get_throughput().estimate_end_s(1))
 
 
 def _estimate_end_s(throughputs: list[Throughput], shard_count: int) -> float:

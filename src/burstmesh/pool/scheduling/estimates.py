@@ -19,7 +19,6 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
-from functools import lru_cache
 from statistics import median_high, median_low
 from typing import NamedTuple
 
@@ -66,7 +65,6 @@ class _Speed(NamedTuple):
     is_throttled: bool
 
 
-@lru_cache(maxsize=1)
 def _choose_report_interval_s(task_duration_s: float, worker_count: int) -> float:
     shortest_s, longest_s = _REPORT_INTERVAL_RANGE_S
     interval_s = max(task_duration_s / 32, worker_count / _MAX_REPORTS_PER_S)
@@ -79,6 +77,8 @@ class Estimator:
         """The median duration of a task. It grows in a step that lasts long, and so does every
         timeout that derives from it: no series of retries can keep one too short."""
         self.stuck_timeout_s = math.inf
+        self.timeout_s = _UNMEASURED_TASK_S / 4
+        self.report_interval_s = _choose_report_interval_s(_UNMEASURED_TASK_S, 0)
         self.running: dict[Worker, Attempt] = {}
         """The attempts of all steps."""
         self._context = context
@@ -106,14 +106,6 @@ class Estimator:
     @property
     def max_threads(self) -> int:
         return self._context.plan.max_threads
-
-    @property
-    def timeout_s(self) -> float:
-        return max(_MIN_TIMEOUT_S, self.median_task_duration_s / 4)
-
-    @property
-    def report_interval_s(self) -> float:
-        return _choose_report_interval_s(self.median_task_duration_s, len(self._workers))
 
     def forget_costs(self) -> None:
         self._median_cost_s = None
@@ -165,6 +157,10 @@ class Estimator:
         self.stuck_timeout_s = 5 * max(task_s or _UNMEASURED_TASK_S, 4 * _MIN_TIMEOUT_S)
         elapsed_s = self._context.get_time() - self._started_at
         self.median_task_duration_s = max(task_s or _UNMEASURED_TASK_S, elapsed_s / 4, 1e-3)
+        self.timeout_s = max(_MIN_TIMEOUT_S, self.median_task_duration_s / 4)
+        self.report_interval_s = _choose_report_interval_s(
+            self.median_task_duration_s, len(workers)
+        )
 
     def _find_slow_aggregators(self, workers: Collection[Worker]) -> set[Worker]:
         """An aggregator with a CPU set of its own serves many workers, so their share is no limit.

@@ -4,6 +4,7 @@ import heapq
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 from burstmesh.pool.capacity import Throughput
@@ -28,8 +29,10 @@ class CpuSetRanking:
         self._indices = {state.cpu_set: index for index, state in enumerate(states)}
         self._spares: list[_Entry] = []
         self._busy: list[_Entry] = []
-        self._entries: dict[CpuSet, tuple[_Entry, list[_Entry]]] = {}
-        """Each with the list that holds it."""
+        self._underused: list[_Entry] = []
+        """The spares with free cores."""
+        self._entries: dict[CpuSet, tuple[_Entry, list[list[_Entry]]]] = {}
+        """Each with the lists that hold it."""
         self._domain_sets: defaultdict[str, list[CpuSet]] = defaultdict(list)
         for state in states:
             self._domain_sets[state.memory_domain].append(state.cpu_set)
@@ -46,18 +49,24 @@ class CpuSetRanking:
         self.remove_state(state)
         end_s = state.get_throughput().estimate_end_s(1)
         entry = _Entry(end_s, self._indices[state.cpu_set], state)
-        entries = self._spares if state.idle else self._busy
-        insort(entries, entry)
-        self._entries[state.cpu_set] = entry, entries
+        lists = [self._spares if state.idle else self._busy]
+        lists += [self._underused] if state.idle and state.has_free_cores else []
+        for entries in lists:
+            insort(entries, entry)
+        self._entries[state.cpu_set] = entry, lists
 
     def remove_state(self, state: CpuSetState) -> None:
         if state.cpu_set in self._entries:
-            entry, entries = self._entries.pop(state.cpu_set)
-            del entries[bisect_left(entries, entry[:2])]
+            entry, lists = self._entries.pop(state.cpu_set)
+            for entries in lists:
+                del entries[bisect_left(entries, entry[:2])]
 
-    def iterate_spares(self) -> Iterator[CpuSetState]:
+    def iterate_spares(self, needs_free_cores: bool = False) -> Iterator[CpuSetState]:
         """Yield the sets with an idle worker, best first."""
-        return (entry.state for entry in self._spares)
+        return (entry.state for entry in (self._underused if needs_free_cores else self._spares))
+
+    def iterate_states(self) -> Iterator[CpuSetState]:
+        return (entry.state for entry in chain(self._spares, self._busy))
 
     def list_best(self, memory_domains: Iterable[str]) -> list[CpuSetState]:
         """Return the best sets and those of `memory_domains`, in their original order."""

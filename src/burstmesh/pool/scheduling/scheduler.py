@@ -5,7 +5,7 @@ import math
 from collections.abc import Collection, Iterator
 
 from burstmesh.pool.context import StepContext, Worker
-from burstmesh.pool.domains import is_independent
+from burstmesh.pool.scheduling.eligibility import Eligibility
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
@@ -40,23 +40,8 @@ class Scheduler:
         workers, domains = self._manager.list_computing(), self.step.memory_domains
         return workers if domains is None else [w for w in workers if w.memory_domain in domains]
 
-    def list_eligible(self, avoided_workers: Collection[Worker]) -> list[Worker]:
-        """Return the workers that can check a result of `avoided_workers`.
-
-        Those are on other machines. The peer's comes last, since the verifier votes for it.
-        """
-        manager, estimator = self._manager, self._estimator
-        if not avoided_workers:
-            return self.list_workers()
-        usable = [
-            worker
-            for worker in self.list_workers()
-            if not (estimator.is_silent(worker) or estimator.get_link_delay_s(worker))
-            and not (worker in avoided_workers or manager.ledger.is_suspect(worker))
-        ]
-        independent = [w for w in usable if all(is_independent(w, o) for o in avoided_workers)]
-        remote = [worker for worker in independent if not manager.is_on_peer_machine(worker)]
-        return remote or independent or list(filter(manager.is_peer_host, usable))
+    def create_eligibility(self) -> Eligibility:
+        return Eligibility(self._manager, self._estimator, self.list_workers)
 
     def get_audit_timeout_s(self) -> float:
         """An audit waits up to one task for a worker, and then takes as long."""
@@ -188,9 +173,9 @@ class Scheduler:
         return [task, *parts]
 
     def start_attempt(self, task: Task, worker: Worker) -> None:
-        for held in self.iterate_tasks() if not worker.report.is_available else ():
-            if held.role and held.role.worker is worker:
-                held.role = None
+        for report in worker.report.attempts if not worker.report.is_available else ():
+            if (held := self.attempts.get(report.role_id)) and held.task.role is held:
+                held.task.role = None
         now, ready = self._context.get_time(), self._manager.ready
         holders = tuple(h for h in task.checkpoint_holders if h is None or h in ready)
         task.set_checkpoint_holders(holders)

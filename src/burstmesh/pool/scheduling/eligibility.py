@@ -1,0 +1,51 @@
+"""Which workers can check a result of others."""
+
+from collections.abc import Callable, Collection, Iterator
+from functools import cached_property
+
+from burstmesh.pool.context import Worker
+from burstmesh.pool.domains import is_independent
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.workers import WorkerManager
+
+
+class Eligibility:
+    """Belongs to one pass over the audits, in which it examines each worker's health once."""
+
+    def __init__(
+        self, manager: WorkerManager, estimator: Estimator, list_workers: Callable[[], list[Worker]]
+    ) -> None:
+        self._manager = manager
+        self._estimator = estimator
+        self._list_workers = list_workers
+
+    def create_filter(self, avoided_workers: Collection[Worker]) -> Callable[[Worker], bool]:
+        """Accept other machines. The peer's comes last, since the verifier votes for it."""
+        manager, healthy = self._manager, self._healthy_workers
+
+        def is_other(worker: Worker) -> bool:
+            return worker in healthy and worker not in avoided_workers
+
+        def is_on_other_machine(worker: Worker) -> bool:
+            return is_other(worker) and all(is_independent(worker, w) for w in avoided_workers)
+
+        def is_remote(worker: Worker) -> bool:
+            return is_on_other_machine(worker) and not manager.is_on_peer_machine(worker)
+
+        def is_beside_peer(worker: Worker) -> bool:
+            return is_other(worker) and manager.is_peer_host(worker)
+
+        filters = (is_remote, is_on_other_machine)
+        return next((accepts for accepts in filters if any(map(accepts, healthy))), is_beside_peer)
+
+    def iterate_workers(self, avoided_workers: Collection[Worker]) -> Iterator[Worker]:
+        return filter(self.create_filter(avoided_workers), self._healthy_workers)
+
+    @cached_property
+    def _healthy_workers(self) -> dict[Worker, None]:
+        estimator, is_suspect = self._estimator, self._manager.ledger.is_suspect
+        return {
+            w: None
+            for w in self._list_workers()
+            if not (estimator.is_silent(w) or estimator.get_link_delay_s(w) or is_suspect(w))
+        }
