@@ -42,12 +42,17 @@ def test_the_next_step_fills_a_nearly_empty_last_round(profile):
 
 @pytest.mark.parametrize(
     ("profile", "cap_bytes", "expected_count"),
-    [("mixed", 2 * 10**9, 2), ("serial", 2 * 10**9, 1), ("remote", 10**9, 1), ("local", 10**9, 1)],
+    [("mixed", 2 * 10**9, 2), ("serial", 2 * 10**9, 1), ("remote", 10**9, 1)],
 )
 def test_a_pool_without_the_memory_holds_one_step(profile, cap_bytes, expected_count):
     simulated = create_pool(CORE_COUNT + 1, profile, cap_bytes=cap_bytes)
     assert simulated.pool.get_capacity().max_open_steps == expected_count
     simulated.run_overlapped_steps(3)
+
+
+def test_both_steps_together_have_fewer_shards_than_the_pool_has_cores():
+    simulated = create_pool(1, "local")
+    assert all(simulated.finish_step(step=s) < 1.1 * SHARD_S for s in start_two_steps(simulated))
 
 
 @pytest.mark.parametrize("worker_count", [CORE_COUNT, CORE_COUNT + 2])
@@ -65,14 +70,16 @@ def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(worker_count):
 def test_one_worker_finishes_the_older_step_while_its_buffers_are_full_of_the_newer(monkeypatch):
     simulated = create_pool(2, "local", workers=1, cap_bytes=2 * 10**9, get_bits=lambda _: 40.0)
     newer = simulated.start_step(3)
-    reducer = simulated.pool.step.collector.reducer
+    reducer, offers = simulated.pool.step.collector.reducer, []
     with monkeypatch.context() as patch:
-        patch.setattr(reducer, "handle_offer", lambda *_: None)
+        patch.setattr(reducer, "handle_offer", lambda *offer: offers.append(offer))
         running = simulated.pool.step.scheduler.running
         simulated.wait_until(lambda: any(a.state == "blocked" for a in running.values()))
         older = simulated.start_step(2, keeps_previous=True)
         assert simulated.finish_step(step=older) < 3 * SHARD_S
     assert simulated.counters["preemption"] == 1 and not newer.sums
+    for offer in offers:
+        reducer.handle_offer(*offer)
     simulated.finish_step(step=newer)
 
 

@@ -100,7 +100,8 @@ class CpuSetState:
         free_count = max(0, self.core_count - self.attempt_count)
         is_remainder = shard_count < (free_count + self.core_count) * size
         is_last = is_urgent or (is_remainder and not self._has_earlier_attempts)
-        task_count = min(len(self.idle), math.ceil(shard_count / size) if is_last else free_count)
+        task_count = min(len(self.idle), math.ceil(shard_count / size))
+        task_count = task_count if is_last else min(task_count, free_count)
         if is_last and not (self.attempt_count or self.later_attempt_count):
             size = limits.largest if task_count == self._worker_count else limits.preferred
         total = min(shard_count, task_count * size)

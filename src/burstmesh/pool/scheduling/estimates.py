@@ -52,6 +52,7 @@ class _WorkerEstimate:
     """In the latest earlier generation in which the worker was measured."""
     sampled_at: float = 0.0
     sampled_report: Report = field(default_factory=Report)
+    sampled_contention: float = 1.0
     silent_since: float | None = None
     occupied_since: float | None = None
     """Since when the worker has been unavailable without a running attempt."""
@@ -231,10 +232,15 @@ class Estimator:
         if elapsed_s < min(self.report_interval_s / 2, _MIN_SAMPLE_S):
             return
         estimate.sampled_at, estimate.sampled_report = now, report
+        # Attempts that have just ended competed for the cores during most of this sample.
+        contention, estimate.sampled_contention = (
+            estimate.sampled_contention,
+            self._get_contention(worker),
+        )
         # A worker that is mostly idle delays nobody, and its share is mostly scheduling noise.
         if busy_s > min(elapsed_s, self.report_interval_s) / 2:
             share = max(1e-3, (report.cpu_s - previous.cpu_s) / busy_s)
-            share = min(1.0, share * self._get_contention(worker))
+            share = min(1.0, share * max(contention, estimate.sampled_contention))
             # The first sample of a generation counts at once, since others wait for a straggler.
             decay_s = self.report_interval_s if estimate.share else _MIN_SAMPLE_S / 1.5
             weight = 1 - math.exp(-busy_s / decay_s)
