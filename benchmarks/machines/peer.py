@@ -27,7 +27,8 @@ def run_peer(arguments: argparse.Namespace) -> None:
     directory = get_peer_directory(copy_directory, arguments.index)
     shutil.rmtree(get_vote_digest_path(directory), ignore_errors=True)
     results = create_role_directory(arguments, directory.name)
-    (directory / "peer.log").symlink_to(results / "peer.log")
+    for name in ("peer.log", "metrics.jsonl"):
+        (directory / name).symlink_to(results / name)
     (results / timeline.DIRECTORY_NAME).mkdir()
     (directory / timeline.DIRECTORY_NAME).symlink_to(results / timeline.DIRECTORY_NAME)
     # The last measured step overlaps as many following steps as the others do.
