@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.harness.report import get_pool_config
+from benchmarks.harness.report import get_pool_config, parse_settings
 from benchmarks.harness.workloads import MODELS, create_run, prepare_corpus
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import format_address, parse_address
@@ -110,11 +110,12 @@ def create_bundle(arguments: argparse.Namespace) -> None:
     )
     shape = MODELS[bundle.model]
     settings = (arguments.directory, shape, bundle.sequences, bundle.engine, bundle.precision)
+    optimizer = parse_settings(arguments.optimizer)
     if bundle.is_pipelined:
         amendment = {"from_step": DELAY_FROM_STEP, "optimizer": {"gradient_delay": 1}}
-        run = create_run(*settings, {"name": "muon"}, [amendment])
+        run = create_run(*settings, {"name": "muon"} | optimizer, [amendment])
     else:
-        run = create_run(*settings)
+        run = create_run(*settings, optimizer)
     peers = [
         NewPeer(
             PeerConfig(

@@ -70,6 +70,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--listen-host", help="what peers bind, if not their own HOST")
     add("--model", choices=MODELS, default="355m", help="the model's shape")
     add("--pipelined", action="store_true", help="train with Muon and gradient_delay = 1")
+    add("--optimizer", nargs="+", default=[], metavar="KEY=VALUE", help="[optimizer] settings")
     add("--sequences", type=int, help="of one step, instead of --sequences-per-lab")
     add("--sequences-per-lab", type=int, default=128, help="of one step")
     add("--hosts-per-lab", type=int, nargs="+", default=[15], help="labs' host counts, repeated")
