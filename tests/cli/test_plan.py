@@ -233,3 +233,26 @@ def test_simulation_of_a_step_that_is_shorter_than_an_election_ends(tmp_path):
     options = ["--gflops=10", "--peers=3", "--workers=2", "--round-trip-ms=0", "--simulate=2"]
     result = json.loads(run_cli("plan", write_run(tmp_path), *options, "--json").stdout)
     assert len(result["simulated_step_s"]) == 2
+
+
+HOST_OPTIONS = ["--gflops=100", "--worker-memory=2GB", "--workers=32", "--host-cores=8"]
+
+
+def test_hosts_overlap_two_steps_only_with_enough_memory(tmp_path):
+    optimizer = {"name": "muon", "gradient_delay": 1}
+    path = write_run(tmp_path, model=MODEL_355M, batch={"sequences": 128}, optimizer=optimizer)
+    overlapping = get_prediction(path, *HOST_OPTIONS)
+    needed_bytes = overlapping["host"]["memory_bytes"]
+    assert get_prediction(path, *HOST_OPTIONS, f"--host-memory={needed_bytes}") == overlapping
+    serial = get_prediction(path, *HOST_OPTIONS, f"--host-memory={needed_bytes - 1}")
+    assert (overlapping["host"]["aggregator_count"], serial["host"]["aggregator_count"]) == (2, 1)
+    assert serial["host"]["fastest_memory_bytes"] == needed_bytes
+    assert serial["useful_core_share"] < 0.8 < overlapping["useful_core_share"] < 1
+
+
+def test_weight_caches_reduce_a_large_models_traffic_to_deltas(tmp_path):
+    path = write_run(tmp_path, model=MODEL_355M | {"width": 2048}, batch={"sequences": 32})
+    cached = get_prediction(path, *HOST_OPTIONS)
+    uncached = get_prediction(path, *HOST_OPTIONS, "--host-memory=1GB")
+    assert cached["host"]["cache_count"] > uncached["host"]["cache_count"] == 0
+    assert cached["links"][-1]["weight_bytes"] < uncached["links"][-1]["weight_bytes"] / 6

@@ -36,8 +36,8 @@ PeerMemoryOption = Annotated[
 ]
 
 
-def parse_peer_memory(text: str | None) -> int | None:
+def parse_size_option(option: str, text: str | None) -> int | None:
     try:
         return None if text is None else parse_size(text)
     except InputError as error:
-        raise InputError(f"--peer-memory: {error}") from None
+        raise InputError(f"{option}: {error}") from None

@@ -10,6 +10,7 @@ from burstmesh.transfer.messages import Stripe
 from burstmesh.worker.cache_plans import count_caches, plan_cache
 from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
 
+PILOT_BYTES = 100 << 20
 _LOOKAHEAD_STEPS = 4
 """A process starts this many steps before an amendment needs it."""
 

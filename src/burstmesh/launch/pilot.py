@@ -14,7 +14,7 @@ from typing import cast
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch.cgroups import read_enclosing_memory_limit
-from burstmesh.launch.host_plan import HostPlan
+from burstmesh.launch.host_plan import PILOT_BYTES, HostPlan
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import LocalLauncher, create_launcher
 from burstmesh.launch.pilot_credential import PilotCredential
@@ -46,7 +46,6 @@ HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
 _HOST_PLAN_TIMEOUT_S = 1.0
 """The plan follows the opening of the link, and decides the workers' role."""
-_PILOT_BYTES = 100 << 20
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -249,7 +248,7 @@ class Pilot:
             plan = HostPlan(tuple(o for o in plan.options if o.roles.count(AGGREGATOR_ROLE) == 1))
         roles = plan.choose_roles(worker_count, _read_available_bytes())
         if plan.options and roles != (best := plan.options[0]).roles:
-            needed_mib = math.ceil((best.get_needed_bytes(worker_count) + _PILOT_BYTES) / 2**20)
+            needed_mib = math.ceil((best.get_needed_bytes(worker_count) + PILOT_BYTES) / 2**20)
             self._warn_once(
                 "memory",
                 f"this run is faster with {len(best.roles)} processes for weights and sums on each "
@@ -346,4 +345,4 @@ class Pilot:
 def _read_available_bytes() -> float:
     """Return the memory that this pilot's workers and aggregators can have together."""
     physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(read_enclosing_memory_limit(), physical_bytes) - _PILOT_BYTES
+    return min(read_enclosing_memory_limit(), physical_bytes) - PILOT_BYTES

@@ -4,7 +4,6 @@ import math
 
 import msgspec
 
-from burstmesh.config.launcher import MIN_AGGREGATED_WORKERS
 from burstmesh.pool.scheduling.threads import SERIAL_FRACTION
 from burstmesh.transfer.budget import MemoryPlan
 
@@ -23,11 +22,12 @@ class Hosts(msgspec.Struct, frozen=True, kw_only=True):
 class ComputeTime(msgspec.Struct, frozen=True, kw_only=True):
     total: float
     """Until the busiest host has finished."""
+    busy: float
+    """The same on average, if the shards of another step fill the idle cores."""
     round_count: int
     """The attempts that follow each other on a core. Each round produces sums of all chunks."""
     task_shards: int
     host_shard_count: int
-    has_aggregators: bool
     backward_ratio: float
     """A backward pass, with any recomputation, over a forward pass."""
     busy_worker_count: int
@@ -59,12 +59,13 @@ def predict_compute_time(hosts: Hosts, shard_count: int, plan: MemoryPlan) -> Co
     serial = SERIAL_FRACTION * (1 - 1 / thread_count)
     shard_times = max(host_shards / hosts.parallelism, worker_shards / thread_count) + serial
     slot_count = max(shard_count / sequential_shards, hosts.count * hosts.parallelism)
+    busy_thread_count = min(hosts.count * hosts.parallelism, worker_count * thread_count)
     return ComputeTime(
         total=shard_times * (1 + backward_ratio),
+        busy=shard_count / busy_thread_count * (1 + backward_ratio),
         round_count=round_count,
         task_shards=task_shards,
         host_shard_count=host_shards,
-        has_aggregators=hosts.workers_per_host >= MIN_AGGREGATED_WORKERS,
         backward_ratio=backward_ratio,
         busy_worker_count=math.ceil(min(shard_count / task_shards, slot_count, worker_count)),
         retry=(1 / thread_count + serial) * (1 + backward_ratio),

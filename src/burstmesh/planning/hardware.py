@@ -30,6 +30,7 @@ class Hardware(msgspec.Struct, frozen=True, kw_only=True):
     worker_cpus: float = 1.0
     host_cores: int | None = None
     """By default, a host has the cores of its workers, and a lab has a host for each worker."""
+    host_memory_bytes: int = 1 << 60
     round_trip_s: float = 0.0
     accepts_connections: bool = True
     """Whether workers can relay and sum for each other."""

@@ -5,6 +5,8 @@ Forward and backward passes follow each other, and within each, transfers overla
     roofline = max(forward, weights) + max(backward, a pool's gradient traffic, the all-reduce)
 
 If attempts follow each other on a core, only the first forward pass is in the first term.
+With a gradient delay, two steps share that latency. Hosts with two aggregators then also fill the
+idle start and end of each step with the shards of the other.
 This module adds the pools' details to the leader's `StepModel`, which divides the step and times
 everything between the pools. The constants are fitted to the benchmarks in journal/roofline.md.
 """
@@ -32,6 +34,7 @@ from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.planning.compute_time import ComputeTime, Hosts, predict_compute_time
 from burstmesh.planning.hardware import Hardware, Lab
+from burstmesh.planning.host_setup import HostSetup, plan_host
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.reduction.totals import MAX_TASKS_PER_CORE
 from burstmesh.training.orthogonalization import count_orthogonalization_flops
@@ -47,6 +50,8 @@ MERGE_S_PER_BYTE = 3e-9
 """An owner's time for each byte of the sums that it merges."""
 STEP_OVERHEAD = 1.3
 """A pool's time over that of its two phases, from the slowest worker and from transfer costs."""
+BUSY_OVERHEAD = 1.12
+"""A host's CPU time over that of its attempts, which is all that two open steps leave."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 SURVIVAL_PROBABILITY = 0.98
@@ -87,6 +92,8 @@ class Prediction(msgspec.Struct, frozen=True, kw_only=True):
     shards_per_worker: int
     round_count: int
     """The attempts that follow each other on a core of the busiest host."""
+    host: HostSetup
+    """Of the lab with the most shards."""
     links: list[LinkTraffic]
     """Each peer's link, then a worker's, then any aggregator's."""
     gradient_bytes: int
@@ -139,7 +146,9 @@ def predict_step(
     shard_forward_s = count_forward_flops(run, layout) / hardware.worker_gflops / 1e9
     complete_bytes = estimate_gradient_bytes(run, layout)
     hosts = [hardware.describe_hosts(lab, memory_plan.max_threads) for lab in hardware.labs]
-    peers = _estimate_labs(run, layout, hardware, hosts, 3 * shard_forward_s)
+    setups = [plan_host(run, layout, memory_plan, hardware, lab) for lab in hardware.labs]
+    plans = [setup.adapt_plan(run, layout, memory_plan) for setup in setups]
+    peers = _estimate_labs(run, layout, hardware, hosts, setups, 3 * shard_forward_s)
     sum_bytes = estimate_sum_bytes(run, layout, run.batch.sequences / len(peers))
     majority, window = get_majority(len(peers)), 1 + run.optimizer.gradient_delay
     # A lone member exchanges nothing, and the pools' times below include the weights.
@@ -150,8 +159,8 @@ def predict_step(
     model = StepModel(peers, workload, division.shard_counts)
     shard_counts = [division.shard_counts.get(name, 0) for name in peers]
     times = [
-        predict_compute_time(lab_hosts, count, memory_plan) if count else None
-        for lab_hosts, count in zip(hosts, shard_counts, strict=True)
+        predict_compute_time(lab_hosts, count, plan) if count else None
+        for lab_hosts, count, plan in zip(hosts, shard_counts, plans, strict=True)
     ]
     labs = list(zip(hardware.labs, shard_counts, times, strict=True))
     slowest = max(filter(None, times), key=lambda time: time.total)
@@ -160,9 +169,14 @@ def predict_step(
     backward_s = compute_s - forward_s
     early_s = backward_s - last_backward_s
 
-    pools = [_get_pool_traffic(run, layout, memory_plan, hardware, *lab) for lab in labs]
+    pools = [
+        _get_pool_traffic(run, layout, memory_plan, hardware, setup, *lab)
+        for setup, lab in zip(setups, labs, strict=True)
+    ]
     links = _get_peer_links(pools, model, division.chunk_shares)
-    worker_link = _get_worker_link(run, layout, memory_plan, hardware, slowest)
+    worker_link = _get_worker_link(
+        run, layout, memory_plan, hardware, setups[times.index(slowest)], slowest
+    )
     pool_links = [worker_link, *_list_aggregator_links(hardware, worker_link, times)]
     awaited = [*(link for link in links if link.name in division.shard_counts), *pool_links]
     forward_times = {"worker compute": forward_s} | {
@@ -185,22 +199,26 @@ def predict_step(
     )
     # The slowest pool's share of time outside compute stands for every pool's.
     pass_s = STEP_OVERHEAD * phases_s / slowest.total
-    timed_peers = {
-        name: lab._replace(
-            throughput=Throughput(0.0, lab.throughput.shards_per_s, pass_s * time.total)
-        )
-        if time
-        else lab
-        for (name, lab), time in zip(peers.items(), times, strict=True)
-    }
+    link_s = max(max(link.weights_s, link.pool_gradient_s) for link in awaited)
+    timed_peers, busy_s = dict(peers), max(all_reduce_s, link_s)
+    for (name, lab), time, count in zip(peers.items(), times, shard_counts, strict=True):
+        if time:
+            end_s = cycle_s = pass_s * time.total
+            core_s = shard_forward_s * (time.busy if lab.max_open_steps > 1 else time.total)
+            if lab.max_open_steps > 1:
+                cycle_s = min(end_s, BUSY_OVERHEAD * core_s)
+            throughput = Throughput(end_s - cycle_s, lab.throughput.shards_per_s, end_s)
+            timed_peers[name], busy_s = lab._replace(throughput=throughput), max(busy_s, core_s)
     step_s = estimate_step_s(timed_peers, workload, division)
     latency_s = forward_phase_s + max(backward_phase_s, early_s + all_reduce_s)
-    busy_s = max(compute_s, all_reduce_s, *(max(k.weights_s, k.pool_gradient_s) for k in awaited))
     step_s = max(step_s, busy_s)
     # Without spares, the only shard of a dead worker waits until the others have finished.
     exposed_count = sum(count for lab, count, _ in labs if count == lab.worker_count)
     shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count, _ in labs)
-    retry_probability = (shards_per_worker == 1) * (1 - SURVIVAL_PROBABILITY**exposed_count)
+    is_serial = any(setup.max_open_steps == 1 for setup in setups)
+    retry_probability = (
+        is_serial * (shards_per_worker == 1) * (1 - SURVIVAL_PROBABILITY**exposed_count)
+    )
     tokens_per_s = run.batch.sequences * run.model.context_length / step_s
     worker_count = sum(lab.worker_count for lab in hardware.labs)
     pool_gigabytes = worker_count * hardware.worker_memory_bytes / 1e9
@@ -211,6 +229,7 @@ def predict_step(
         shard_counts=shard_counts,
         shards_per_worker=shards_per_worker,
         round_count=slowest.round_count,
+        host=setups[shard_counts.index(max(shard_counts))],
         links=[*links, *pool_links],
         gradient_bytes=complete_bytes,
         forward_s=forward_s,
@@ -227,13 +246,20 @@ def predict_step(
         worker_gb_s_per_million_tokens=pool_gigabytes / tokens_per_s * 1e6,
         core_count=core_count,
         useful_core_share=busy_s / step_s,
-        unused_core_share=max(0.0, 1 - busy_s / compute_s),
+        unused_core_share=max(
+            0.0, 1 - busy_s / (compute_s if is_serial else slowest.busy * shard_forward_s)
+        ),
         idle_worker_count=worker_count - sum(time.busy_worker_count for time in times if time),
     )
 
 
 def _estimate_labs(
-    run: RunConfig, layout: Layout, hardware: Hardware, hosts: Sequence[Hosts], shard_s: float
+    run: RunConfig,
+    layout: Layout,
+    hardware: Hardware,
+    hosts: Sequence[Hosts],
+    setups: Sequence[HostSetup],
+    shard_s: float,
 ) -> Labs:
     """Return what the leader would measure."""
     names = [f"peer {index}" for index in range(len(hosts))]
@@ -256,6 +282,7 @@ def _estimate_labs(
             update_s=update_s / lab.peer_speed,
             merge_s_per_byte=MERGE_S_PER_BYTE / lab.peer_speed,
             round_trip_s=hardware.round_trip_s,
+            max_open_steps=setups[index].max_open_steps,
             relay_names={
                 name: relays[(index + other_index) % len(relays)]
                 for other_index, name in enumerate(names)
@@ -265,35 +292,42 @@ def _estimate_labs(
     return peers
 
 
-def _estimate_seed_bytes(run: RunConfig, layout: Layout, memory_plan: MemoryPlan) -> int:
+def _estimate_seed_bytes(run: RunConfig, layout: Layout, keeps_weights: bool) -> int:
     """Return the size of one copy of a step's weights, as they are sent."""
     weight_bytes = sum(get_weight_bytes(chunk, run.precision) for chunk in layout.chunks)
-    return round(weight_bytes * (DELTA_SHARE[run.precision] if memory_plan.keeps_weights else 1))
+    return round(weight_bytes * (DELTA_SHARE[run.precision] if keeps_weights else 1))
 
 
 def _count_groups(
-    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, time: ComputeTime
+    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, setup: HostSetup, time: ComputeTime
 ) -> int:
     """Return how many gradients a host sends in a step: one a round, or one a running total."""
     total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
     total_shards = time.host_shard_count * total_rounds / time.round_count
     capacity_bytes = memory_plan.convert_for_aggregator().get_sum_capacity(has_all_weights=True)
     fits = estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
-    has_totals = time.has_aggregators and fits and memory_plan.max_shards_without_recomputation
+    worker_plan = setup.adapt_plan(run, layout, memory_plan)
+    has_totals = setup.aggregator_count and fits and worker_plan.max_shards_without_recomputation
     return math.ceil(time.round_count / total_rounds) if has_totals else time.round_count
 
 
 def _get_worker_link(
-    run: RunConfig, layout: Layout, memory_plan: MemoryPlan, hardware: Hardware, time: ComputeTime
+    run: RunConfig,
+    layout: Layout,
+    memory_plan: MemoryPlan,
+    hardware: Hardware,
+    setup: HostSetup,
+    time: ComputeTime,
 ) -> LinkTraffic:
-    fetch_count = 1 if memory_plan.keeps_weights else 2 * time.round_count
-    group_count = _count_groups(run, layout, memory_plan, time)
+    keeps_weights = memory_plan.keeps_weights or setup.cache_count > 0
+    fetch_count = 1 if keeps_weights else 2 * time.round_count
+    group_count = _count_groups(run, layout, memory_plan, setup, time)
     group_shards = time.task_shards * time.round_count / group_count
     sum_bytes = group_count * estimate_sum_bytes(run, layout, group_shards)
     return LinkTraffic(
         name="worker",
         megabits_per_s=hardware.worker_megabits_per_s,
-        weight_bytes=fetch_count * _estimate_seed_bytes(run, layout, memory_plan),
+        weight_bytes=fetch_count * _estimate_seed_bytes(run, layout, keeps_weights),
         received_gradient_bytes=sum_bytes * hardware.accepts_connections,
         sent_gradient_bytes=sum_bytes,
         pool_gradient_bytes=sum_bytes,
@@ -324,16 +358,18 @@ def _get_pool_traffic(
     layout: Layout,
     memory_plan: MemoryPlan,
     hardware: Hardware,
+    setup: HostSetup,
     lab: Lab,
     shard_count: int,
     time: ComputeTime | None,
 ) -> _PoolTraffic:
     if time is None:
         return _PoolTraffic(lab, 0, 0, 0, 0)
-    worker_link = _get_worker_link(run, layout, memory_plan, hardware, time)
-    group_count = _count_groups(run, layout, memory_plan, time)
+    worker_link = _get_worker_link(run, layout, memory_plan, hardware, setup, time)
+    group_count = _count_groups(run, layout, memory_plan, setup, time)
     if hardware.accepts_connections or hardware.aggregator_count:
-        weight_bytes = _estimate_seed_bytes(run, layout, memory_plan)
+        keeps_weights = memory_plan.keeps_weights or setup.cache_count > 0
+        weight_bytes = _estimate_seed_bytes(run, layout, keeps_weights)
         received_bytes = group_count * estimate_sum_bytes(run, layout, shard_count / group_count)
     else:
         weight_bytes = time.busy_worker_count * worker_link.weight_bytes

@@ -11,7 +11,7 @@ from burstmesh.cli.arguments import (
     PeerDirectory,
     PeerMemoryOption,
     UntilStepOption,
-    parse_peer_memory,
+    parse_size_option,
 )
 from burstmesh.cli.process import configure_logging, exit_on_signal
 
@@ -39,7 +39,9 @@ def start_peer(
         gc.freeze()  # Later collections skip the imported modules.
         gc.set_threshold(_COLLECTION_THRESHOLD)
         configure_logging()
-        peer_options = PeerOptions(workers, until_step, parse_peer_memory(peer_memory))
+        peer_options = PeerOptions(
+            workers, until_step, parse_size_option("--peer-memory", peer_memory)
+        )
         program = run_peer(peer_directory, peer_options)
     if program:
         os.execv(program, [program, *sys.argv[1:]])

@@ -7,7 +7,7 @@ import msgspec
 import typer
 from msgspec.structs import replace
 
-from burstmesh.cli.arguments import PeerMemoryOption, RunSource, parse_peer_memory
+from burstmesh.cli.arguments import PeerMemoryOption, RunSource, parse_size_option
 from burstmesh.cli.worker_options import (
     WorkerCpusOption,
     WorkerMemoryOption,
@@ -19,6 +19,7 @@ from burstmesh.errors import InputError
 if TYPE_CHECKING:
     from burstmesh.config.run import Precision, RunConfig
     from burstmesh.peer.memory_use import PeerMemory
+    from burstmesh.planning.host_setup import HostSetup
     from burstmesh.planning.roofline import Prediction
     from burstmesh.transfer.budget import MemoryPlan
 
@@ -62,6 +63,9 @@ def print_plan(
     hosts: Annotated[
         str | None,
         typer.Option(metavar="N[,N...]", help="In each lab. Default: as its workers' cores need."),
+    ] = None,
+    host_memory: Annotated[
+        str | None, typer.Option(metavar="SIZE", help="The memory of a host. Default: enough.")
     ] = None,
     worker_mbit: Annotated[float, typer.Option(min=0.001, help="Of a worker or aggregator.")] = 600,
     inbound: Annotated[bool, typer.Option(help="Whether workers accept connections.")] = True,
@@ -121,7 +125,7 @@ def print_plan(
     plans = {m: plan_step_memory(amended_run, s, memory_bytes) for m, s in model_steps.items()}
     memory_plan = plans[run.model]
     peer_use = estimate_peer_memory(amended_run, engine, memory_plan, peer_count)
-    if (budget_bytes := parse_peer_memory(peer_memory)) is None:
+    if (budget_bytes := parse_size_option("--peer-memory", peer_memory)) is None:
         budget_bytes = max(get_memory_limit_bytes(), peer_use.min_budget_bytes)
     peer_use.check_budget(budget_bytes)
     thread_count = min(get_core_count(), int(sum(worker_counts)))
@@ -154,6 +158,8 @@ def print_plan(
         accepts_connections=inbound,
         aggregator_count=aggregators,
     )
+    if (host_bytes := parse_size_option("--host-memory", host_memory)) is not None:
+        hardware = replace(hardware, host_memory_bytes=host_bytes)
 
     def predict_with_settings(settings: "RunConfig") -> "Prediction":
         own_hardware = replace(hardware, worker_gflops=speeds[settings.precision])
@@ -198,6 +204,7 @@ def print_plan(
     if idle := [str(index) for index, count in enumerate(prediction.shard_counts) if not count]:
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
+    _print_host_memory(prediction.host, hardware.host_memory_bytes)
     _print_peer_memory(peer_use, budget_bytes)
     _print_sizes("Disk of a peer, by the last step", disk_use)
     _print_traffic(prediction)
@@ -231,6 +238,20 @@ def _print_memory(plan: "MemoryPlan", cap: str) -> None:
         f"  Shards in a task: at most {plan.max_shards}, "
         f"or {plan.max_shards_without_recomputation} without recomputation."
     )
+
+
+def _print_host_memory(host: "HostSetup", available_bytes: int) -> None:
+    print(
+        f"\nMemory of a host\n"
+        f"  {format_size(host.memory_bytes)} for {host.worker_count} workers, "
+        f"{host.aggregator_count} aggregators and {host.cache_count} weight caches.\n"
+        f"  It computes {'two steps at once' if host.max_open_steps > 1 else 'one step at a time'}."
+    )
+    if host.memory_bytes > available_bytes:
+        print("  Warning: that exceeds --host-memory. Use fewer workers, or a lower cap.")
+    if host.fastest_memory_bytes != host.memory_bytes:
+        size = format_size(host.fastest_memory_bytes)
+        print(f"  With {size}, further processes for weights and sums would make it faster.")
 
 
 def _print_peer_memory(memory: "PeerMemory", budget_bytes: int) -> None:

@@ -4,20 +4,19 @@ Each pool runs in a process of its own.
 """
 
 import dataclasses
-import math
 from contextlib import ExitStack
 from functools import partial
 from itertools import pairwise
 
 from msgspec.structs import replace
 
-from burstmesh.config.launcher import MIN_AGGREGATED_WORKERS
 from burstmesh.config.members import Member
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.model.stage import Engine
 from burstmesh.planning.compute_time import Hosts
 from burstmesh.planning.hardware import Hardware
+from burstmesh.planning.host_setup import HostSetup, plan_host
 from burstmesh.planning.roofline import count_forward_flops
 from burstmesh.testbed.simulator.network import Network
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -97,7 +96,9 @@ def simulate_steps(
             rate = scaled_model.scale_rate(lab.megabits_per_s)
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
             lab_profile = _place_workers(
-                profile, hardware.describe_hosts(lab, memory_plan.max_threads)
+                profile,
+                hardware.describe_hosts(lab, memory_plan.max_threads),
+                plan_host(run, engine.layout, memory_plan, hardware, lab),
             )
             fields = (scaled_model, config, lab_profile, faults, lab.megabits_per_s)
             pools[peer] = PoolProcess(
@@ -118,13 +119,14 @@ def simulate_steps(
     return [later - earlier for earlier, later in pairwise(times)]
 
 
-def _place_workers(profile: WorkerProfile, hosts: Hosts) -> WorkerProfile:
-    workers_per_machine = math.ceil(hosts.workers_per_host)
+def _place_workers(profile: WorkerProfile, hosts: Hosts, setup: HostSetup) -> WorkerProfile:
     return dataclasses.replace(
         profile,
-        workers_per_machine=workers_per_machine,
+        workers_per_machine=setup.worker_count,
         core_count=max(1, round(hosts.parallelism)),
-        has_host_aggregators=workers_per_machine >= MIN_AGGREGATED_WORKERS,
+        has_host_aggregators=setup.aggregator_count > 0,
+        version_counts=(setup.max_open_steps,),
+        cache_count=setup.cache_count // setup.max_open_steps,
     )
 
 
