@@ -200,18 +200,19 @@ def predict_step(
     # The slowest pool's share of time outside compute stands for every pool's.
     pass_s = STEP_OVERHEAD * phases_s / slowest.total
     link_s = max(max(link.weights_s, link.pool_gradient_s) for link in awaited)
-    timed_peers, busy_s = dict(peers), max(all_reduce_s, link_s)
-    for (name, lab), time, count in zip(peers.items(), times, shard_counts, strict=True):
+    timed_peers, min_step_s = dict(peers), max(all_reduce_s, link_s)
+    for (name, lab), time in zip(peers.items(), times, strict=True):
         if time:
             end_s = cycle_s = pass_s * time.total
             core_s = shard_forward_s * (time.busy if lab.max_open_steps > 1 else time.total)
             if lab.max_open_steps > 1:
                 cycle_s = min(end_s, BUSY_OVERHEAD * core_s)
             throughput = Throughput(end_s - cycle_s, lab.throughput.shards_per_s, end_s)
-            timed_peers[name], busy_s = lab._replace(throughput=throughput), max(busy_s, core_s)
+            timed_peers[name] = lab._replace(throughput=throughput)
+            min_step_s = max(min_step_s, core_s)
     step_s = estimate_step_s(timed_peers, workload, division)
     latency_s = forward_phase_s + max(backward_phase_s, early_s + all_reduce_s)
-    step_s = max(step_s, busy_s)
+    step_s = max(step_s, min_step_s)
     # Without spares, the only shard of a dead worker waits until the others have finished.
     exposed_count = sum(count for lab, count, _ in labs if count == lab.worker_count)
     shards_per_worker = max(math.ceil(count / lab.worker_count) for lab, count, _ in labs)
@@ -239,7 +240,7 @@ def predict_step(
         backward_bottleneck=backward_bottleneck,
         all_reduce_s=all_reduce_s,
         all_reduce_bottleneck=f"{slowest_owner} link",
-        roofline_s=min(step_s, max(busy_s, latency_s / window)),
+        roofline_s=min(step_s, max(min_step_s, latency_s / window)),
         step_s=step_s,
         faulty_step_s=step_s * FAULT_OVERHEAD + retry_probability * slowest.retry * shard_forward_s,
         tokens_per_s=tokens_per_s,
