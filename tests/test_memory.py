@@ -70,12 +70,13 @@ def test_spilled_pages_leave_the_resident_set(full_budget):
     assert array.min() == array.max() == 3
 
 
-def test_a_version_is_reused_only_after_its_last_view_is_freed(full_budget):
-    view = allocate_version(2 * MIB)[MIB:].data
-    path = get_mapped_path(view)
-    assert get_mapped_path(second := allocate_version(2 * MIB)) != path
-    del view
-    assert get_mapped_path(allocate_version(second.size)) == path
+def test_a_version_is_reused_only_after_its_last_view_is_freed(tmp_path):
+    with MemoryBudget(1 << 60, 16 * MIB, lambda: tmp_path):
+        view = allocate_version(2 * MIB)[MIB:].data
+        view[-1] = 7
+        assert (second := allocate_version(2 * MIB))[-1] == 0
+        del view
+        assert allocate_version(second.size)[-1] == 7
 
 
 def test_a_spilled_segment_can_be_mapped(tmp_path, full_budget):

@@ -94,8 +94,9 @@ class MemoryBudget:
 
     def allocate_state(self, byte_count: int, is_recycled: bool) -> Bytes:
         mapping = self._spare.pop(byte_count, None) if is_recycled else None
-        if not (mapping or byte_count < MIN_MAPPED_BYTES or self.reserve_bytes(byte_count)):
-            mapping = self._map_spill_file(byte_count)
+        fits = mapping or byte_count < MIN_MAPPED_BYTES or self.reserve_bytes(byte_count)
+        if not fits and (spilled := self._map_spill_file(byte_count)):
+            return self._view_spilled(spilled, 0, byte_count)  # A reuse would read its old pages.
         if not mapping:
             if not (mapping := self.map_state_file(byte_count)) and byte_count < MIN_MAPPED_BYTES:
                 return np.zeros(byte_count, np.uint8)
@@ -117,9 +118,7 @@ class MemoryBudget:
             if not (slab := self._slab):
                 return None
             offset, self._slab_offset = self._slab_offset, self._slab_offset + size
-        array, pages = (np.frombuffer(slab, np.uint8, n, offset) for n in (byte_count, size))
-        weakref.finalize(array, self._freed_ranges.append, pages)
-        return array
+        return self._view_spilled(slab, offset, size)[:byte_count]
 
     def create_spill_file(self, name: str, byte_count: int) -> tuple[int, mmap.mmap] | None:
         """Return the descriptor and the mapping, or None if the disk refuses the file."""
@@ -147,6 +146,12 @@ class MemoryBudget:
             return None
         os.close(file[0])
         return file[1]
+
+    def _view_spilled(self, mapping: mmap.mmap, offset: int, size: int) -> Bytes:
+        """The reclaimer frees the range once no view of the result is left."""
+        array, pages = (np.frombuffer(mapping, np.uint8, size, offset) for _ in range(2))
+        weakref.finalize(array, self._freed_ranges.append, pages).atexit = False
+        return array
 
     def _reclaim_pages(self) -> None:
         """Unmap the spill files' pages, which keep their content, and release freed buffers."""
