@@ -67,11 +67,15 @@ def get_peak_resident_bytes(pid: int) -> int:
     return read_status_bytes(pid, "VmHWM")
 
 
+def list_ready_pids(events: Sequence[WorkerEvent]) -> list[int]:
+    exited_ids = {event.worker_id for event in events if event.event == "exit"}
+    return [e.pid for e in events if e.event == "ready" and e.worker_id not in exited_ids]
+
+
 def read_thread_seconds(events: Sequence[WorkerEvent]) -> dict[int, list[float]]:
     """Return, by pid, the CPU seconds of each ready worker's threads in order of creation."""
-    exited_ids = {event.worker_id for event in events if event.event == "exit"}
     seconds = {}
-    for pid in (e.pid for e in events if e.event == "ready" and e.worker_id not in exited_ids):
+    for pid in list_ready_pids(events):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             paths = [thread / "schedstat" for thread in Path(f"/proc/{pid}/task").iterdir()]
             seconds[pid] = [int(path.read_text().split()[0]) / 1e9 for path in paths]

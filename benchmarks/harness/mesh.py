@@ -126,13 +126,13 @@ def measure_mesh(arguments: argparse.Namespace, run: RunConfig, deployment: Depl
             ),
             mesh,
         ):
-            _wait_for_commit(mesh, first_step)
+            wait_for_commit(mesh, first_step)
             first_counters = _read_counters(hosts, cgroups)
             # Steps that are shorter than a poll may have committed before the counters were read.
             counted_step_count = max(1, last_step - len(mesh.read_steps()[0]))
             aggregator_cpu_s = -aggregator_cgroup.get_cpu_seconds()
             first_threads = _read_thread_seconds(mesh)
-            _wait_for_commit(mesh, last_step)
+            wait_for_commit(mesh, last_step)
             counters = _read_counters(hosts, cgroups) - first_counters
             aggregator_cpu_s += aggregator_cgroup.get_cpu_seconds()
             last_threads = _read_thread_seconds(mesh)
@@ -200,9 +200,9 @@ def _add_worker_hosts(
     return prefixes
 
 
-def _wait_for_commit(mesh: LocalMesh, last_step: int) -> None:
-    """Return as soon as the first peer has logged `last_step`, without disturbing any peer."""
-    reader = StepReader(mesh.peers[0].directory)
+def wait_for_commit(mesh: LocalMesh, last_step: int) -> int:
+    """Return the first running peer's step once it has logged `last_step`. No peer is disturbed."""
+    reader = StepReader(next(peer for peer in mesh.peers if peer.process).directory)
     step, deadline = 0, time.monotonic() + STEP_TIMEOUT_S
     while step < last_step:
         mesh.check_peers()
@@ -211,6 +211,7 @@ def _wait_for_commit(mesh: LocalMesh, last_step: int) -> None:
         time.sleep(POLL_INTERVAL_S)
         for summary in reader.read_new_steps():
             step, deadline = summary.step, time.monotonic() + STEP_TIMEOUT_S
+    return step
 
 
 def _read_thread_seconds(mesh: LocalMesh) -> dict[int, list[float]]:

@@ -21,6 +21,7 @@ from burstmesh.storage.reader import read_steps
 MODELS = {
     name: dict(zip(("layers", "width", "heads", "vocab_size", "context_length"), row, strict=True))
     for name, row in {
+        "50k": (2, 32, 2, 512, 32),
         "1m": (2, 128, 4, 4096, 128),
         "30m": (8, 512, 8, 8192, 512),
         "46m": (24, 384, 6, 8192, 128),
