@@ -24,6 +24,7 @@ def start_mesh(worker_counts):
     mesh.run_steps(2)
     consensus = mesh.peers[0].node.consensus
     consensus.campaign(consensus.state.promised)
+    mesh.peers[0].node.context.schedule_update()  # An election announces its ballot at once too.
     mesh.run_steps(5)
     assert mesh.peers[0].node.consensus.is_leader
     return mesh

@@ -41,7 +41,7 @@ class SharedLink(SimulatedLink):
     def get_statistics(self):
         statistics, other = super().get_statistics(), self.other_end
         return statistics._replace(
-            received_bytes=other._sent_bytes + int(other.progress_bytes),
+            received_bytes=other._sent_bytes + int(other.progress_bytes) if other else 0,
             acknowledged_bytes=statistics.sent_bytes + int(self.progress_bytes),
             relay_name=self.relay and self.relay.process.name,
         )

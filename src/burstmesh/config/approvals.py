@@ -5,6 +5,7 @@ A lab has at most one approval of each subject: that with the highest `sequence`
 """
 
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from itertools import accumulate, islice
 from typing import Literal, NamedTuple, Self, TypeAlias, TypeVar
 
@@ -213,6 +214,7 @@ def find_ending_list(
     return ending_list if has_ended and 2 * len(revocations) > len(members) else None
 
 
+@lru_cache(maxsize=1024)
 def get_approver_id(member: Member) -> str:
     """A member whose key has been replaced is another approver."""
     certificate = compact_certificate(member.certificate)

@@ -20,7 +20,6 @@ class MemberLinks:
 
     def __init__(self, context: MeshContext, listener: MemberListener) -> None:
         self.dialer: Dialer = Dialer(
-            context.runtime,
             context.membership,
             context.neighbors,
             lambda member: context.ports.connect(member, self),

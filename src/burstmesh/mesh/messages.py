@@ -157,8 +157,11 @@ class LinkReport(_Report, frozen=True):
     sequence: int = 0
     live_members: tuple[str, ...] = ()
     sent_at: float = 0.0
-    heartbeat_delays_s: dict[str, float] = msgspec.field(default_factory=dict)
-    """For each member, its heartbeats' arrival times here minus their `sent_at`."""
+    tick_interval_s: float = 0.0
+    interval_s: float = 0.0
+    """The time until the recipient's next heartbeat is due."""
+    delay_s: float | None = None
+    """The arrival times of the recipient's heartbeats minus their `sent_at`."""
     round_trip_s: float = 0.0
     """The time in which the peer reaches a majority."""
     relay_names: dict[str, str] = msgspec.field(default_factory=dict)
@@ -327,6 +330,11 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
     approvals: ApprovalReport = ApprovalReport()
+
+    @property
+    def role(self) -> tuple[object, ...]:
+        """The fields that start and end an election."""
+        return self.is_ready, self.vote.ballot, self.election.has_leader
 
     def get_step_report(self, step: int) -> StepReport:
         return self.steps.get(step) or StepReport()

@@ -13,8 +13,11 @@ from burstmesh.runtime import Buffer, Link, Runtime
 
 MIN_TIMEOUT_S = 2.0
 MAX_TIMEOUT_S = 30.0
-GAP_DECAY = 0.99
-"""The factor by which each heartbeat reduces the longest remembered gap."""
+"""Only the announced interval of a link's heartbeats can raise its timeout above this."""
+TIMEOUT_GAP_COUNT = 3
+MAX_TICK_LATENESS_S = 0.8
+LATENESS_DECAY = 0.99
+"""The factor by which each heartbeat reduces the greatest remembered lateness."""
 TIMEOUT_ROUND_TRIPS = 30
 """TCP needs about this long to deliver a heartbeat that a full queue drops four times."""
 BULK_BYTES = 1 << 15
@@ -30,16 +33,23 @@ class _Neighbor:
     relay_name: str | None
     transferred_at: float = -math.inf
     heartbeat: Heartbeat | None = None
-    longest_gap_s: float = 0.0
+    max_lateness_s: float = 0.0
+    """Of a heartbeat, after the interval that the previous one has announced."""
     round_trip_s: float = 0.0
     received_bytes: int = 0
     delays_s: deque[float] = field(default_factory=lambda: deque(maxlen=DELAY_SAMPLE_COUNT))
     """Those of the latest heartbeats. Each includes the offset between the two clocks."""
 
     @property
+    def interval_s(self) -> float:
+        return self.heartbeat.links.interval_s if self.heartbeat else 0.0
+
+    @property
     def timeout_s(self) -> float:
-        expected_s = max(3 * self.longest_gap_s, TIMEOUT_ROUND_TRIPS * self.round_trip_s)
-        return min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, expected_s))
+        announced_s = TIMEOUT_GAP_COUNT * self.interval_s
+        observed_s = announced_s + TIMEOUT_GAP_COUNT * self.max_lateness_s
+        expected_s = max(observed_s, TIMEOUT_ROUND_TRIPS * self.round_trip_s)
+        return max(MIN_TIMEOUT_S, announced_s, min(MAX_TIMEOUT_S, expected_s))
 
 
 class Neighbors:
@@ -52,16 +62,14 @@ class Neighbors:
         self.received: dict[str, Heartbeat] = {}
         """The latest heartbeat of each other peer that has not timed out."""
         self.reachable: dict[str, Heartbeat] = {}
+        self.timeout_s = MIN_TIMEOUT_S
+        """The longest silence that any link was allowed at the latest tick."""
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
-        self._ticked_at = runtime.get_time()
+        self._round_trips_s: dict[str, float] = {}
+        self._ticked_at, self._tick_interval_s = runtime.get_time(), 0.0
         self._sequence = 0
-
-    @property
-    def timeout_s(self) -> float:
-        """The longest silence that any link is currently allowed."""
-        return max((n.timeout_s for n in self._neighbors.values()), default=MIN_TIMEOUT_S)
 
     def build_report(self, majority: int) -> LinkReport:
         self._sequence += 1
@@ -69,7 +77,7 @@ class Neighbors:
             sequence=self._sequence,
             live_members=tuple(self.received),
             sent_at=self._runtime.get_time(),
-            heartbeat_delays_s={n: min(self._neighbors[n].delays_s) for n in self.received},
+            tick_interval_s=self._tick_interval_s,
             round_trip_s=self.estimate_round_trip_s(majority),
             relay_names={
                 name: neighbor.relay_name
@@ -88,11 +96,11 @@ class Neighbors:
         The clocks' offset cancels in the sum of both directions. Unlike TCP's own measure, this one
         includes the path behind a proxy or a tunnel.
         """
-        return {
-            name: min(self._neighbors[name].delays_s) + delay_s
-            for name, heartbeat in self.reachable.items()
-            if (delay_s := heartbeat.links.heartbeat_delays_s.get(self.name)) is not None
-        }
+        return {name: s for name, s in self._round_trips_s.items() if name in self.reachable}
+
+    def get_delay_s(self, name: str) -> float | None:
+        """See `LinkReport.delay_s`."""
+        return min(self._neighbors[name].delays_s, default=None)
 
     def list_names(self) -> list[str]:
         return list(self._neighbors)
@@ -108,6 +116,7 @@ class Neighbors:
 
     def remove_link(self, name: str) -> None:
         del self._neighbors[name]
+        self._round_trips_s.pop(name, None)
         self.received.pop(name, None)
         self.reachable.pop(name, None)
 
@@ -128,9 +137,12 @@ class Neighbors:
             return False
         # A partition is no sample of the link's delay, so a gap counts up to the timeout only.
         gap_s = min(now - neighbor.last_heartbeat_at, neighbor.timeout_s)
-        neighbor.longest_gap_s = max(gap_s, neighbor.longest_gap_s * GAP_DECAY)
+        remembered_s = neighbor.max_lateness_s * LATENESS_DECAY
+        neighbor.max_lateness_s = max(gap_s - neighbor.interval_s, remembered_s)
         neighbor.heartbeat, neighbor.last_heartbeat_at = heartbeat, now
         neighbor.delays_s.append(now - heartbeat.links.sent_at)
+        if heartbeat.links.delay_s is not None:
+            self._round_trips_s[name] = min(neighbor.delays_s) + heartbeat.links.delay_s
         self.received[name] = heartbeat
         if self.name in heartbeat.links.live_members:
             self.reachable[name] = heartbeat
@@ -138,11 +150,14 @@ class Neighbors:
             self.reachable.pop(name, None)
         return True
 
-    def update_links(self) -> None:
-        now = self._runtime.get_time()
+    def update_links(self, tick_interval_s: float) -> None:
+        """`tick_interval_s` is the time until the next call."""
+        now, self.timeout_s = self._runtime.get_time(), MIN_TIMEOUT_S
         elapsed_s, self._ticked_at = now - self._ticked_at, now
+        is_late = elapsed_s - self._tick_interval_s > MAX_TICK_LATENESS_S
+        self._tick_interval_s = tick_interval_s
         for name, neighbor in self._neighbors.items():
-            if elapsed_s > MIN_TIMEOUT_S / 2:
+            if is_late:
                 # This process was paused, and the others' heartbeats may be waiting unread.
                 neighbor.last_heartbeat_at = min(now, neighbor.last_heartbeat_at + elapsed_s)
             statistics = neighbor.link.get_statistics()
@@ -150,6 +165,7 @@ class Neighbors:
                 neighbor.transferred_at = now
             neighbor.received_bytes = statistics.received_bytes
             neighbor.round_trip_s = statistics.round_trip_s or 0.0
-            if now - max(neighbor.last_heartbeat_at, neighbor.transferred_at) > neighbor.timeout_s:
+            self.timeout_s = max(self.timeout_s, timeout_s := neighbor.timeout_s)
+            if now - max(neighbor.last_heartbeat_at, neighbor.transferred_at) > timeout_s:
                 self.received.pop(name, None)
                 self.reachable.pop(name, None)

@@ -16,6 +16,7 @@ from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
 from burstmesh.mesh.doubts import DoubtTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
+from burstmesh.mesh.heartbeat_sender import HeartbeatSender
 from burstmesh.mesh.leadership import Leadership
 from burstmesh.mesh.links import MemberLinks
 from burstmesh.mesh.member_tracker import MemberTracker
@@ -43,14 +44,13 @@ from burstmesh.mesh.replication.replica import Publication, Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
+from burstmesh.mesh.ticker import Ticker
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import StepRecord
-
-TICK_INTERVAL_S = 0.2
 
 
 class MeshNode:
@@ -75,13 +75,14 @@ class MeshNode:
         self.is_vote_only = False
         """The lab is configured to have no workers, so it cannot confirm a divergence."""
         self._ports, self._runtime = ports, ports.runtime
-        self._announced: tuple[object, ...] = ()
         self._is_update_scheduled = False
         runtime, name = ports.runtime, settings.name
 
         self.neighbors = neighbors = Neighbors(
             runtime, name, lambda message, payload: self.handle_message(name, message, payload)
         )
+        self.ticker = Ticker(runtime, self._handle_tick)
+        self._heartbeats = HeartbeatSender(neighbors, self._build_step_reports)
         self.retention = Retention(runtime, store, restored, settings.snapshot_interval_steps)
         self.disk = disk = DiskQueue(runtime, self.retention.free_space)
         self.replica = replica = Replica(
@@ -155,13 +156,14 @@ class MeshNode:
 
     def start(self) -> None:
         self.driver.start_step()
-        self._handle_tick()
+        self.ticker.start_tick()
 
     def get_peers(self) -> dict[str, Heartbeat]:
         """Return the heartbeats of this peer and of the current members that it reaches."""
         return self._select_peers(self._build_heartbeat())
 
     def handle_link_open(self, name: str) -> None:
+        self._heartbeats.request_heartbeat(name)
         self.neighbors.send(name, self._build_heartbeat())
 
     def handle_link_close(self, name: str) -> None:
@@ -178,9 +180,7 @@ class MeshNode:
             case Prepare() if self.leadership.withholds_promises:
                 pass
             case ConsensusMessage() if not self.members.uncertain_step:
-                self.consensus.handle_message(sender, message)
-                self.driver.decide_step()
-                self._schedule_update()
+                self._handle_consensus_message(sender, message)
             case Approvals():
                 self.ledger.add_approvals(message.approvals)
                 self.driver.decide_step()
@@ -229,6 +229,16 @@ class MeshNode:
         self._fetches.start_step()
         self.driver.start_step()
 
+    def _handle_consensus_message(self, sender: str, message: ConsensusMessage) -> None:
+        """Most are only counted or answered, so they cost no pass over the members."""
+        previous_outcome = self.consensus.get_outcome()
+        self.consensus.handle_message(sender, message)
+        if self.consensus.get_outcome() == previous_outcome:
+            self.context.vote_writer.flush()
+        else:
+            self.driver.decide_step()
+            self._schedule_update()
+
     def _handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         previous = self.neighbors.reachable.get(sender)
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
@@ -241,16 +251,20 @@ class MeshNode:
         self.driver.handle_heartbeat(sender, heartbeat)
         if has_announcements:
             self.driver.decide_step()
-        if has_announcements or previous is None or _get_role(previous) != _get_role(heartbeat):
+        if (
+            has_announcements
+            or previous is None
+            or previous.role != heartbeat.role
+            or sender not in self.neighbors.reachable
+        ):
             self._schedule_update()
 
     def _handle_tick(self) -> None:
-        self._runtime.call_later(TICK_INTERVAL_S, self._handle_tick)
-        self.neighbors.update_links()
+        self.neighbors.update_links(self.ticker.interval_s)
         self.driver.speed.handle_tick()
         self.catch_up.handle_tick()
         self.manifests.handle_tick()
-        self.links.dialer.dial_members()
+        self.links.dialer.handle_tick()
         self.leadership.sample_load()
         self.faults.check_divergence(self.driver.run, self.get_peers(), self.driver.accepted_step)
         self.members.handle_tick()
@@ -261,12 +275,11 @@ class MeshNode:
         )
         self.doubts.check_results()
         self.driver.handle_tick()
-        self._announced = ()
-        self._update_roles()
+        self._update_roles(is_tick=True)
         self.leadership.resend_plans()
 
     def _schedule_heartbeat(self) -> None:
-        self._announced = ()
+        self._heartbeats.request_broadcast()
         self._schedule_update()
 
     def _schedule_update(self) -> None:
@@ -274,7 +287,7 @@ class MeshNode:
             self._is_update_scheduled = True
             self._runtime.call_later(0, self._update_roles)
 
-    def _update_roles(self) -> None:
+    def _update_roles(self, is_tick: bool = False) -> None:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         self.members.pin_members()
@@ -283,24 +296,12 @@ class MeshNode:
         self.completion.update_confirmation(peers)
         self.leadership.update_role(peers)
         heartbeat = self._build_heartbeat()
-        announcement = (_get_role(heartbeat), heartbeat.committed_step)
-        if announcement != self._announced:
-            self._announced = announcement
-            awaited_senders = {
-                step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
-                for step, plan in self.steps.get_plans().items()
-                if step in heartbeat.steps
-            }
-            heartbeat = replace(heartbeat, awaited_senders=awaited_senders)
-            for name in self.neighbors.list_names():
-                self.neighbors.send(name, self._restrict_receipts(heartbeat, name))
-
-    def _restrict_receipts(self, heartbeat: Heartbeat, recipient: str) -> Heartbeat:
-        """Only a leader needs the receipts of other labs' sums, which show it the late links."""
-        received = self.neighbors.received.get(recipient)
-        if received and received.vote.ballot:
-            return heartbeat
-        return replace(heartbeat, steps=self._build_step_reports(recipient))
+        awaited_senders = {
+            step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
+            for step, plan in self.steps.get_plans().items()
+            if step in heartbeat.steps
+        }
+        self._heartbeats.send_due(replace(heartbeat, awaited_senders=awaited_senders), is_tick)
 
     def _build_step_reports(self, sender: str | None = None) -> dict[int, StepReport]:
         """The receipts of work on a result that was not committed would hide a lost link."""
@@ -359,9 +360,3 @@ class MeshNode:
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
         )
-
-
-def _get_role(heartbeat: Heartbeat) -> tuple[object, ...]:
-    """Return the fields whose change others must learn of before the next tick."""
-    ballot, has_leader = heartbeat.vote.ballot, heartbeat.election.has_leader
-    return (heartbeat.links.live_members, heartbeat.is_ready, ballot, has_leader)

@@ -64,6 +64,7 @@ class SocketLink:
         """When the credential of a remote worker expires, in seconds since the epoch."""
         self._payload_bytes = self._acknowledged_bytes = 0
         self._final_sent_bytes = self._final_received_bytes = 0
+        self._round_trip_s: float | None = None
         self.loop = asyncio.get_running_loop()
         self.streams: dict[int, Stream] = {}
         self.certificates: list[RemoteCertificate] = []
@@ -155,13 +156,17 @@ class SocketLink:
         self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
-        streams = self.streams.values() if self.is_open else ()
-        round_trips_s = [measure_round_trip(stream.connection.socket) for stream in streams]
+        """The kernel is asked only while sent bytes are unacknowledged."""
+        sent_bytes = self.sent_bytes
+        if self.is_open and (self._round_trip_s is None or sent_bytes != self._acknowledged_bytes):
+            sockets = (stream.connection.socket for stream in self.streams.values())
+            self._round_trip_s = min(map(measure_round_trip, sockets))
+            self.measure_acknowledged_bytes()
         return LinkStatistics(
-            self.sent_bytes,
+            sent_bytes,
             self.received_bytes,
-            min(round_trips_s, default=None),
-            self.measure_acknowledged_bytes(),
+            self._round_trip_s if self.is_open else None,
+            self._acknowledged_bytes,
             self.is_same_host,
             self.has_connected,
             self.relay_name,

@@ -14,10 +14,11 @@ from burstmesh.runtime import Identity, Link, LinkStatistics
 MAX_BULK_STREAM_COUNT = 4
 TOTAL_BULK_STREAM_COUNT = 12
 """A long link needs several streams, but many flows overrun the queue of the peer's own link."""
-TICK_INTERVAL_S = 0.25
-"""Durations are counted in ticks, so that a pause of this process does not count."""
-REROUTE_TICK_COUNT = 20
-"""Both ends have dialled directly after this many ticks without a link."""
+REROUTE_TICK_COUNT = 25
+"""Both ends have dialled directly after this many of the node's ticks without a link. Durations
+are counted in ticks, so that neither a pause of this process nor its overload counts."""
+RELAYS_PER_LINK = 4
+"""Both ends of a missing link register with this many members that have direct links to both."""
 
 
 class MemberRouter:
@@ -30,6 +31,9 @@ class MemberRouter:
         self._relays, self._protocol = relays, protocol
         self._indirect_ticks: dict[str, int] = {}
         """For how long each other member has had no direct link."""
+        self._usable_names: set[str] = set()
+        """The members that have an address, and a direct link to this peer."""
+        self._relay_names: set[str] = set()
         self._second_dials: dict[str, Link] = {}
         self._received_bytes: Counter[str] = Counter()
         self._silent_ticks: dict[str, int] = {}
@@ -46,24 +50,38 @@ class MemberRouter:
     async def monitor_routes(self) -> None:
         neighbors = self._node.neighbors
         while True:
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await asyncio.sleep(self._node.ticker.interval_s)
             members = self._node.membership.pinned_members
             links = {m.name: neighbors.get_link(m.name) for m in members}
             statistics = {name: link.get_statistics() for name, link in links.items() if link}
             direct_names = {name for name, item in statistics.items() if not item.relay_name}
+            increment = not self._node.links.dialer.is_congested
             self._indirect_ticks = {
-                name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + 1
+                name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + increment
                 for name in links.keys() - {neighbors.name}
             }
+            self._usable_names = direct_names.intersection(m.name for m in members if m.address)
+            # A relay in use stays, since its circuits end with the registration.
+            self._relay_names = {item.relay_name for item in statistics.values() if item.relay_name}
+            for name, tick_count in self._indirect_ticks.items():
+                if tick_count >= REROUTE_TICK_COUNT / 2:
+                    self._relay_names.update(self._select_relays(name))
             self._dial_second_routes()
             self._detect_silent_relays(statistics)
 
+    def _select_relays(self, name: str) -> list[str]:
+        """Both ends select the same ones, and none for a member that no other one reaches."""
+        return sorted(
+            relay_name
+            for relay_name, heartbeat in self._node.neighbors.reachable.items()
+            if relay_name in self._usable_names
+            and name in heartbeat.links.live_members
+            and name not in heartbeat.links.relay_names
+        )[:RELAYS_PER_LINK]
+
     def _is_relay_needed(self, name: str) -> bool:
-        """Both ends of a missing link register. A guest may find this peer's port closed too."""
-        tick_counts = self._indirect_ticks
-        return tick_counts.get(name) == 0 and (
-            max(tick_counts.values()) >= REROUTE_TICK_COUNT / 2 or self._relays.has_guests
-        )
+        """A guest may find this peer's port closed too."""
+        return name in self._usable_names and (name in self._relay_names or self._relays.has_guests)
 
     def _dial_second_routes(self) -> None:
         membership = self._node.membership
@@ -98,5 +116,5 @@ class MemberRouter:
             if name and self._received_bytes[name] == previous_bytes[name]
         }
         for name, tick_count in self._silent_ticks.items():
-            if tick_count * TICK_INTERVAL_S >= self._node.neighbors.timeout_s / 2:
+            if tick_count * self._node.ticker.interval_s >= self._node.neighbors.timeout_s / 2:
                 self._relays.suspect_relay(name)

@@ -106,6 +106,10 @@ class Consensus:
         proposal = self.proposal or self._proposals.get(self.step)
         return proposal.record if proposal and proposal.ballot >= self.state.promised else None
 
+    def get_outcome(self) -> tuple[object, ...]:
+        """Return all that a message can change for the caller, other than `take_output`."""
+        return self.state, self.ballot, self.is_leader, self.chosen, self.get_needed_record()
+
     def list_missing_replies(self) -> list[str]:
         """Return the members that have not usably answered the recovery or campaign."""
         replies = self._recovery.replies if self._recovery else self._promises
@@ -236,7 +240,8 @@ class Consensus:
 
         A recovery is announced to the members of its time, and later ones may learn of it only so.
         """
-        known = self.state.incarnations
+        if incarnations == (known := self.state.incarnations):
+            return False
         newer = {n: value for n, value in incarnations.items() if value > known.get(n, ABSENT - 1)}
         if newer:
             self.state = replace(self.state, incarnations=known | newer)

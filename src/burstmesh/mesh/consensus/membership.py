@@ -93,6 +93,8 @@ class Membership:
     @property
     def pinned_members(self) -> Members:
         """The latest members that this peer knows of. It has links to these only."""
+        if not self._refused_members:
+            return self._latest_members
         return tuple(
             member
             for member in self._latest_members
