@@ -105,7 +105,6 @@ def test_streamed_sums_do_not_commit_if_no_hold_can_be_announced(is_leader, faul
     assert not lab.commits_marked_sums()
 
 
-@pytest.mark.xfail(strict=True, reason="it waits a link timeout, which exceeds a short step")
 def test_hold_of_a_killed_lab_expires_before_the_link_timeout():
     lab = StreamingLab(is_leader=False)
     lab.peer.stop()

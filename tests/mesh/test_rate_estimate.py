@@ -68,4 +68,4 @@ def test_the_lan_is_measured_only_if_it_is_the_bottleneck(phases, expected_rate)
         for _ in range(tick_count):
             lan.add_tick(TICK_S, round(bytes_per_s * TICK_S), has_backlog)
     lan.end_step(350_000_000, 12.0)
-    assert lan.bytes_per_s.median == pytest.approx(expected_rate)
+    assert lan.bytes_per_s.estimate == pytest.approx(expected_rate)

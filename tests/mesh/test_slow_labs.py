@@ -139,20 +139,7 @@ def test_a_pool_that_loses_most_workers_is_relieved_within_the_step():
     assert sum(mesh.count_shards()) == SHARD_COUNT + lost_count
 
 
-@pytest.mark.parametrize(
-    ("delay_s", "is_streaming"),
-    [
-        (2.0, False),
-        (12.0, False),
-        pytest.param(
-            12.0,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it takes 1.53 steps"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("delay_s", "is_streaming"), [(2.0, False), (12.0, False), (12.0, True)])
 def test_a_killed_peer_delays_its_step_by_under_half(delay_s, is_streaming):
     mesh = ModelMesh([Lab(is_streaming=is_streaming) for _ in range(8)], 1024, noise=0.03)
     normal_s = mesh.run_steps(2)[-1]
@@ -160,11 +147,9 @@ def test_a_killed_peer_delays_its_step_by_under_half(delay_s, is_streaming):
     next(peer for peer in mesh.peers if not peer.node.consensus.is_leader).stop()
     (step_s,) = mesh.run_steps(1)
     assert mesh.count_shards().count(0) == 1 and sum(mesh.count_shards()) == 1024
-    if step_s >= 1.5 * normal_s:
-        pytest.fail(f"the step took {step_s:.1f} s, and a normal one {normal_s:.1f} s")
+    assert step_s < 1.5 * normal_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new workers get a full share")
 def test_no_step_waits_for_the_new_pool_of_a_restarted_peer():
     mesh = ModelMesh([Lab(filling_s=5, cold_s=27) for _ in range(6)], 768, noise=0.03)
     mesh.run_steps(2)

@@ -82,9 +82,11 @@ def test_relays_own_the_chunks_and_a_killed_one_drops_no_other_lab(is_leader):
     assert [mesh.count_shards(step).count(0) for step in (4, 5)] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="the fastest lab gets no probe of its own")
-def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others():
-    mesh = create_mesh([Lab(link_share=share) for share in (1.0, 0.2, 0.2, 0.2)])
-    mesh.run_steps(6)
-    speed = mesh.peers[0].node.get_peers()["p00"].speed
+@pytest.mark.parametrize("index", [0, 2])
+def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index):
+    mesh = create_mesh([Lab(link_share=1.0 if i == index else 0.2) for i in range(4)])
+    mesh.run_steps(3)
+    peer = mesh.peers[index]
+    speed = peer.node.get_peers()[peer.name].speed
     assert (speed.uplink.bytes_per_s or 0) > 0.5 * mesh.bytes_per_s
+    assert len(mesh.plans[3].owners[peer.name]) > 20

@@ -129,6 +129,7 @@ class ModelPool:
             self._count_cores(),
             throughput,
             max_open_steps=self._lab.max_open_steps,
+            has_weights=bool(self._shard_s) or not self._lab.cold_s,
         )
 
     def _count_cores(self):

@@ -122,6 +122,7 @@ class Contribution:
             self._timer.get_overruns(pool, self._runtime.get_time()),
             math.inf if is_stalled else pool.remaining_s,
             pool.max_open_steps,
+            pool.has_weights,
         )
 
     def open_step(

@@ -6,7 +6,7 @@ leaves, and releases it once no doubt is left. Every sum, finished chunk and hea
 holds that its sender knows, so whoever has a term also has that term's hold.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 
 from burstmesh.mesh.messages import HoldSet
 
@@ -22,6 +22,7 @@ class StepHolds:
         self.known = HoldSet()
         self.own_id: int | None = None
         self._hold_ids = hold_ids
+        self._holder_names: dict[int | None, str] = {}
         self._absent_since: dict[int, float] = {}
         self._blocking_since: float | None = None
 
@@ -48,15 +49,24 @@ class StepHolds:
         return True
 
     def find_expiry(
-        self, announced_ids: Collection[int | None], is_complete: bool, now: float, timeout_s: float
+        self,
+        announced_ids: Mapping[str, int | None],
+        live_names: Collection[str],
+        is_complete: bool,
+        now: float,
+        timeout_s: float,
     ) -> str | None:
         """Return why a release is no longer expected, if it is not.
 
-        `announced_ids` has the own hold of each live peer, and `is_complete` is the gradient's.
+        `announced_ids` has the own hold of each member that this peer hears, and `live_names` also
+        those that they hear. `is_complete` is the gradient's.
         """
-        absent_ids = self.known.open_ids.difference(announced_ids, [self.own_id])
+        self._holder_names |= {hold_id: name for name, hold_id in announced_ids.items()}
+        absent_ids = self.known.open_ids.difference(announced_ids.values(), [self.own_id])
+        holder_names = {name for i, name in self._holder_names.items() if i in absent_ids}
         self._absent_since = {i: self._absent_since.get(i, now) for i in absent_ids}
-        if now - min(self._absent_since.values(), default=now) > timeout_s:
+        absent_s = now - min(self._absent_since.values(), default=now)
+        if absent_s > timeout_s or not holder_names.issubset(live_names):
             return "a lab has become unreachable before it confirmed its sums"
         if not (is_complete and self.is_held):
             self._blocking_since = None

@@ -23,7 +23,6 @@ class Leadership:
         self._election = election
         self._driver = driver
         self._probes = ProbeSchedule()
-        self._probe_step = 1
         self._promises_withheld_until = -math.inf
 
     @property
@@ -94,12 +93,10 @@ class Leadership:
         )
 
     def _probe_link(self, peers: Mapping[str, Heartbeat]) -> None:
-        """Probe at most one lab a step, and at its start, when no sums are ready yet."""
-        step = self._replica.step
-        if step > self._probe_step and (plan := self._driver.steps.get_plans().get(step + 1)):
-            self._probe_step = step
-            if name := self._probes.select_lab(peers, plan, self._runtime.get_time()):
-                self._driver.speed.request_probe(name)
+        step, now = self._replica.step, self._runtime.get_time()
+        next_plan = self._driver.steps.get_plans().get(step + 1)
+        if name := self._probes.select_lab(peers, step, next_plan, now):
+            self._driver.speed.request_probe(name)
 
     def _revise_plans(self, ballot: Ballot, peers: Mapping[str, Heartbeat]) -> None:
         planner, timeout_s = self._driver.planner, self._neighbors.timeout_s

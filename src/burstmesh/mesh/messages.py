@@ -147,6 +147,7 @@ class Capacity(msgspec.Struct, frozen=True, array_like=True):
     remaining_s: float | None = None
     """The pool's estimate of the time until it has delivered its assignments."""
     max_open_steps: int = 1
+    has_weights: bool = False
 
 
 class _Report(msgspec.Struct, frozen=True, array_like=True):

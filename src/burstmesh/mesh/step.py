@@ -1,7 +1,7 @@
 """What a peer has of one step that is not committed: its plan, epoch, holds and all-reduces.
 
 Sums of different epochs never merge. A lab retracts its pool's sums by incrementing the epoch.
-Heartbeats relay the highest one, and a peer that learns of a higher epoch discards its sums and
+Heartbeats and chunks carry it, and a peer that learns of a higher epoch discards its sums and
 finished chunks of that step. It then sends its own pool's sums again, or computes them again.
 """
 
@@ -79,7 +79,10 @@ class MeshStep:
 
     def request_retraction(self) -> None:
         """The epoch changes only in `start_next_epoch`, so no doubted sum gets the new one."""
-        self._next_epoch = max(self._next_epoch, self.epoch + 1)
+        self.request_epoch(self.epoch + 1)
+
+    def request_epoch(self, epoch: int) -> None:
+        self._next_epoch = max(self._next_epoch, epoch)
 
     def start_next_epoch(self) -> None:
         """The caller cancels the pool's work on this step in the same event."""
@@ -94,7 +97,7 @@ class MeshStep:
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         report = heartbeat.get_step_report(self.number)
-        self._next_epoch = max(self._next_epoch, report.epoch)
+        self.request_epoch(report.epoch)
         if report.epoch != self.epoch:
             report = StepReport()
         self.holds.merge_holds(report.holds)

@@ -183,8 +183,13 @@ class StepDriver:
             self.contribution.resume_work()
 
     def handle_chunk(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
-        if self._is_in_window(message.step_id) and not self._replica.fault:
-            self.steps.get_all_reduce(message.step_id).handle_message(sender, message, packed)
+        """A chunk of a new epoch may arrive before any heartbeat that announces it."""
+        step_id = message.step_id
+        if self._is_in_window(step_id) and message.epoch > self.steps.get_step(step_id.step).epoch:
+            self.steps.get_step(step_id.step).request_epoch(message.epoch)
+            self.decide_step()
+        if self._is_in_window(step_id) and not self._replica.fault:
+            self.steps.get_all_reduce(step_id).handle_message(sender, message, packed)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         def list_conditions() -> list[tuple[bool, ...]]:
@@ -256,10 +261,13 @@ class StepDriver:
 
     def _check_holds(self) -> None:
         """Every peer times the holds, so that a new leader does not wait for them again."""
-        now, neighbors = self._runtime.get_time(), self._neighbors
+        now, received = self._runtime.get_time(), self._neighbors.received
+        live_names = set(received).union(*(h.links.live_members for h in received.values()))
         for step in self.steps:
-            ids = [h.get_step_report(step.number).own_hold_id for h in neighbors.received.values()]
-            reason = step.holds.find_expiry(ids, step.is_complete, now, neighbors.timeout_s)
+            ids = {name: h.get_step_report(step.number).own_hold_id for name, h in received.items()}
+            reason = step.holds.find_expiry(
+                ids, live_names, step.is_complete, now, self._neighbors.timeout_s
+            )
             if reason and self._consensus.is_leader and not self._is_proposed(step):
                 logger.warning("step %d: computing it again, since %s", step.number, reason)
                 step.request_retraction()

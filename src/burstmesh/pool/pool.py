@@ -232,7 +232,12 @@ class Pool:
         core_count, throughput = step.dispatcher.estimate_capacity()
         step_count = self._membership.count_openable_steps(step.topology)
         step_count = max(step_count, len(self.context.open_generations))
-        return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count)
+        domains = {worker.memory_domain for worker in workers}
+        loaded_domains = {w.memory_domain for w in self.manager.ready if w.has_weights}
+        has_weights = 2 * len(domains & loaded_domains) > len(domains)
+        return PoolCapacity(
+            len(workers), remaining_s, core_count, throughput, step_count, has_weights
+        )
 
     def get_status(self) -> PoolStatus:
         manager, step = self.manager, self._get_working_step()

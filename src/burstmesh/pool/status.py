@@ -29,6 +29,8 @@ class PoolCapacity(msgspec.Struct, frozen=True):
     """Of the whole pool, once it has been measured. Until then the mesh plans by `core_count`."""
     max_open_steps: int = 1
     """The steps whose weights and assignments the pool can hold at once."""
+    has_weights: bool = False
+    """Most memory domains have held all chunks of some weights, so they need only deltas."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):

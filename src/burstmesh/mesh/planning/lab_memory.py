@@ -63,7 +63,8 @@ class LabMemory:
             )
             heartbeat = replace(heartbeat, speed=speed)
         old = self._capacities.get(name)
-        if old and old.throughput and capacity.core_count and not capacity.overruns.samples:
+        can_compute = capacity.core_count and capacity.has_weights
+        if old and old.throughput and can_compute and not capacity.overruns.samples:
             rate = old.throughput.shards_per_s * capacity.core_count / old.core_count
             capacity = replace(
                 capacity,

@@ -21,6 +21,8 @@ MAX_PADDING_BYTES = 1 << 18
 OUTSTANDING_COUNT = 2
 FAST_SHARE = 0.8
 """A lab is among the fastest if both of its estimates have this share of the highest one."""
+STARTUP_INTERVAL_S = PROBE_S + 1.0
+"""Between the first weights and the first sums, the links are idle, and probes cost nothing."""
 MIN_INTERVAL_S = 20.0
 NON_OWNER_INTERVAL_S = 120.0
 INTERVAL_S = 600.0
@@ -73,9 +75,38 @@ class ProbeSchedule:
 
     def __init__(self) -> None:
         self._probed_at: dict[str, float] = {}
+        self._started_at = math.inf
+        self._probe_step = 0
+        self._is_starting = True
 
-    def select_lab(self, peers: Mapping[str, Heartbeat], plan: Plan, now: float) -> str | None:
-        """The steps themselves lower an estimate, so the fastest labs need no probe."""
+    def select_lab(
+        self, peers: Mapping[str, Heartbeat], step: int, next_plan: Plan | None, now: float
+    ) -> str | None:
+        """Probe at most one lab at the start of each `step`, but several in this leader's first."""
+        if not self._probe_step:
+            self._started_at, self._probe_step = now, step
+        if len(peers) == 1 or not next_plan or any(h.speed.probe for h in peers.values()):
+            return None
+        self._is_starting &= not any(
+            _has_sums(heartbeat, self._probe_step) for heartbeat in peers.values()
+        )
+        capacities = (heartbeat.pool.capacity for heartbeat in peers.values())
+        is_idle = self._is_starting and all(c.has_weights for c in capacities if c.core_count)
+        if step == self._probe_step and not is_idle:
+            return None
+        self._probe_step = step
+        interval_s = STARTUP_INTERVAL_S if self._is_starting else MIN_INTERVAL_S
+        if now < max(self._probed_at.values(), default=-math.inf) + interval_s:
+            return None
+        if name := self._find_due_lab(peers, next_plan, now):
+            self._probed_at[name] = now
+        return name
+
+    def _find_due_lab(self, peers: Mapping[str, Heartbeat], plan: Plan, now: float) -> str | None:
+        """The steps themselves lower an estimate, so one of the fastest labs is probed only once.
+
+        It may be much faster than the others, which limit it while all of them exchange data.
+        """
 
         def get_interval_s(name: str) -> float:
             if peers[name].pool.capacity.worker_count and not plan.count_shards(name):
@@ -92,10 +123,13 @@ class ProbeSchedule:
             for name, heartbeat in peers.items()
             if min(rates[name]) < min_rate or not heartbeat.speed.is_probed
         }
-        due_names = [name for name, due_at in due_times.items() if due_at <= now]
-        last_probe_at = max(self._probed_at.values(), default=-math.inf)
-        if len(peers) == 1 or not due_names or now < last_probe_at + MIN_INTERVAL_S:
-            return None
-        name = min(due_names, key=lambda name: (due_times[name], get_interval_s(name)))
-        self._probed_at[name] = now
-        return name
+        for name in peers.keys() - due_times.keys() - self._probed_at.keys():
+            if min(rates[name]) < math.inf:
+                due_times[name] = self._started_at + INTERVAL_S * (not self._is_starting)
+        due_names = [name for name in peers if due_times.get(name, math.inf) <= now]
+        return min(due_names, key=lambda n: (due_times[n], get_interval_s(n)), default=None)
+
+
+def _has_sums(heartbeat: Heartbeat, step: int) -> bool:
+    receipts = heartbeat.get_step_report(step).receipts
+    return bool(heartbeat.get_finished_mask(step) or any(r.pool_sums for r in receipts))

@@ -12,6 +12,8 @@ from burstmesh.mesh.planning.step_model import Labs, Workload
 SUM_GRADIENTS = 1.2
 WEIGHT_GRADIENTS = 0.55
 """The sizes of a pool's sum and of the weights' delta, in finished gradients."""
+FASTER_LINK_RATIO = 1.35
+"""A link counts as faster than the median only from this factor, since an error costs more."""
 CPU_NOISE_RATIO = 1.5
 """Peers' CPU times within this factor count as equal."""
 MIN_DELAY_S = 0.1
@@ -65,6 +67,7 @@ def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -
     fastest_rate = max([*rates.values(), *(reports[n].peak_bytes_per_s for n in unmeasured_names)])
     median_rate = median_high(rates.get(name, fastest_rate) for name in reports)
     rates |= dict.fromkeys(unmeasured_names & probed_names, fastest_rate)
+    rates = {n: r for n, r in rates.items() if not 1 < r / median_rate < FASTER_LINK_RATIO}
     return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
 
 

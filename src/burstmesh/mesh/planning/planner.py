@@ -140,7 +140,10 @@ class Planner:
         plans = dict(self._get_plans())
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
         delay = self._run.get_settings(first_step + 1).optimizer.gradient_delay
-        last_step = min(first_step + 1 + delay, peers[leader].last_step)
+        # The step that needs the first one's gradient is planned late, to use its measurements.
+        finished_count = peers[leader].get_finished_mask(first_step).bit_count()
+        is_due = 2 * finished_count > len(self._chunk_sizes) or first_step + 2 in plans
+        last_step = min(first_step + 1 + delay * is_due, peers[leader].last_step)
         for step in range(first_step, last_step + 1):
             plan = plans.get(step)
             usable = {

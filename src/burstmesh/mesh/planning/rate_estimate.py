@@ -1,6 +1,7 @@
 """Estimates the rate of one direction of a peer's link, and of its merges."""
 
 from collections import deque
+from collections.abc import Callable
 from statistics import median, median_high
 
 from burstmesh.mesh.messages import RateReport
@@ -104,21 +105,25 @@ class PeakRate:
 class StepSamples:
     """One sample for each of the latest steps. A step without one still ages the others."""
 
-    def __init__(self) -> None:
-        self.median: float | None = None
+    def __init__(self, summarize: Callable[[list[float]], float] = median) -> None:
+        self.estimate: float | None = None
+        self._summarize = summarize
         self._samples: deque[float | None] = deque(maxlen=STEP_SAMPLE_COUNT)
 
     def add_sample(self, sample: float | None) -> None:
         self._samples.append(sample)
         samples = [sample for sample in self._samples if sample]
-        self.median = median(samples) if samples else None
+        self.estimate = self._summarize(samples) if samples else None
 
 
 class LanRate:
-    """A step's peak rate from a peer to its remote workers, if data was waiting at that peak."""
+    """A step's peak rate from a peer's interface, if data for workers was waiting at that peak.
+
+    A slow host or a busy peer only lowers a sample, so the highest one counts.
+    """
 
     def __init__(self) -> None:
-        self.bytes_per_s = StepSamples()
+        self.bytes_per_s = StepSamples(max)
         self._block, self._has_backlog = _Block(), False
         self._peak_rate = self._saturated_rate = self._sent_bytes = 0.0
 

@@ -36,6 +36,7 @@ class StepRepair:
     def __init__(self, workload: Workload) -> None:
         self._shard_count, self._sum_bytes = workload.shard_count, workload.sum_bytes
         self._started_at: dict[ShardAssignment, float] = {}
+        self._begun_names: set[str] = set()
         self._late_since: float | None = None
 
     def repair_assignments(
@@ -55,6 +56,12 @@ class StepRepair:
             for failure in heartbeat.faults.failures
             if failure.step_id.step == plan.step
         ]
+        begun_names = {n for n, h in peers.items() if h.pool.has_begun(plan.step)}
+        if new_names := begun_names - self._begun_names:  # A late start predicts no further delay.
+            self._started_at = {
+                a: t for a, t in self._started_at.items() if a.name not in new_names
+            }
+            self._begun_names |= new_names
         assignments = self._replace_lost(plan, peers, labs, failures, now)
         if all(heartbeat.pool.working_step < plan.step for heartbeat in peers.values()):
             self._started_at = {}  # No shard is late while an earlier gradient is incomplete.
@@ -68,7 +75,7 @@ class StepRepair:
         late = self._list_late(valid, remaining_s)
         busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
         if math.inf not in remaining_s.values():
-            busy_names |= _find_computing_labs(later_plans, peers)
+            busy_names |= _find_busy_labs(later_plans, peers)
         # What a lab has just needed counts in full, since all labs may be slow in this step.
         overruns = {name: max(overrun, latest.get(name, 0)) for name, overrun in overruns.items()}
         idle = {
@@ -162,15 +169,19 @@ class StepRepair:
         return [a for a in cover if remaining_s.get(a, 0.0) >= limit_s > 0]
 
 
-def _find_computing_labs(plans: Sequence[Plan], peers: Mapping[str, Heartbeat]) -> set[str]:
-    """Return the labs that have begun an assignment of `plans`, and not finished it."""
+def _find_busy_labs(plans: Sequence[Plan], peers: Mapping[str, Heartbeat]) -> set[str]:
+    """Return the labs that have begun an assignment of `plans`, and are computing or uploading."""
     return {
         assignment.name
         for plan in plans
         for assignment in plan.assignments
         if (heartbeat := peers.get(assignment.name))
         and heartbeat.pool.has_begun(plan.step)
-        and not (assignment.is_probe or is_assignment_finished(assignment, plan.step, heartbeat))
+        and not assignment.is_probe
+        and (
+            2 * len(heartbeat.speed.backlogged_members) >= len(peers)
+            or not is_assignment_finished(assignment, plan.step, heartbeat)
+        )
     }
 
 

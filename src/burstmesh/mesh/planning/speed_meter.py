@@ -66,10 +66,10 @@ class SpeedMeter:
         return SpeedReport(
             uplink=self._uplink.report,
             downlink=self._downlink.report,
-            lan_bytes_per_s=self._lan.bytes_per_s.median,
+            lan_bytes_per_s=self._lan.bytes_per_s.estimate,
             total_bytes_per_s=self._total.bytes_per_s if has_pool_traffic else None,
-            update_s=self._update_s.median,
-            merge_s_per_byte=self.merge_timer.s_per_byte.median,
+            update_s=self._update_s.estimate,
+            merge_s_per_byte=self.merge_timer.s_per_byte.estimate,
             backlogged_members=tuple(self._backlogged_names),
             is_probed=self._is_probed,
             probe=self._request,
@@ -101,16 +101,16 @@ class SpeedMeter:
             max(0, total - previous)
             for total, previous in zip(self._other_totals, previous_totals, strict=True)
         )
-        self._lan.add_tick(elapsed_s, to_pool, pool.queued_bytes > 0)
-        self._sample_wan(elapsed_s, to_pool + from_pool, relayed_bytes, now)
+        to_members = self._sample_wan(elapsed_s, to_pool + from_pool, relayed_bytes, now)
+        has_backlog = pool.queued_bytes > 0 and to_pool >= MAX_POOL_SHARE * to_members
+        self._lan.add_tick(elapsed_s, to_pool + to_members * has_backlog, has_backlog)
         self._sample_step()
         if self._request and now > self._request.requested_at + PROBE_S:
             self._request = None
         self._probe_at_startup()
 
-    def _sample_wan(
-        self, elapsed_s: float, pool_bytes: int, relayed_bytes: int, now: float
-    ) -> None:
+    def _sample_wan(self, elapsed_s: float, pool_bytes: int, relayed_bytes: int, now: float) -> int:
+        """Return the bytes sent to members."""
         own_name, reachable = self._neighbors.name, self._neighbors.reachable
         sent_bytes, received_bytes = self._sample_links(now)
         wan_bytes = sent_bytes + received_bytes + 2 * relayed_bytes
@@ -137,6 +137,7 @@ class SpeedMeter:
         if ends_probe:
             self._probed_until, self._is_probed = None, True
             self._total.finish_probe()
+        return sent_bytes + relayed_bytes
 
     def _is_saturated(
         self, own_end: RateReport, remote_ends: Collection[RateReport], partner_count: int
