@@ -54,6 +54,13 @@ would undo the repeat.
 A doubt that arises after the release opens a new hold by a heartbeat. That one can lose to a proposal, as a
 retraction always could.
 
+## A killed streaming peer
+
+With eight labs, a kill 12 s into a step of 21.0 s made it take 32.2 s, or 30.0 s after unrelated changes. The gradient lacked one chunk for the last 2 s.
+A sum of the new epoch had reached its owner before any heartbeat that announced the epoch, so it was dropped, and repeated only a timeout after the
+link fell idle. A chunk now announces its epoch itself. **Wrong guesses:** the choice of the labs that take the shards, and the early expiry of
+the hold, which was removed once for this reason. A hold again expires as soon as no member hears the lab that announced it.
+
 ## Comparing peers
 
 The weights digest in each `PoolSum` keeps an owner from adding sums of different weights, but names no culprit. So

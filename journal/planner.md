@@ -90,11 +90,18 @@ Single runs during the work:
 
 The simulator's seed 1031 found an older fault: with two open steps, the receipts of a discarded parent's gradient made a dead link look complete.
 
+## Later corrections
+
+| Fault | Cause | Change |
+|---|---|---|
+| A single fast lab stayed at 200 of 1,000 | While all labs exchange data, each of its flows has a third of a slow link, so no passive sample can tell it from the others | Every lab gets one probe of its own, but only while the links are idle anyway, or after 10 minutes |
+| A restarted lab with new workers made one step take 49 s instead of 24 | The leader restored its throughput as soon as it had cores | It waits for the pool's `has_weights`. Until then the lab gets a share that nobody awaits |
+| Equal links of 200 measured 164 to 246 in `wan-local`, and got 14 to 20 of 65 chunks | An owner's bytes grow slowly with its share, so a small difference in rates moves many chunks | A link counts as faster only from 1.35 times the median |
+| LANs of 1,000 measured 761 to 768 beside a WAN of 200, and down to 292 on slow peers | The WAN shares the interface. A busy peer only lowers a sample | Members' bytes count too, and the highest of five steps replaces the median |
+| A lab that began a step late, after a slow optimizer pass, had its shards repeated as it finished them | Its time ran from the first lab's start | It runs from the lab's own start |
+
 ## What remains
 
-- A single fast lab among equal slower ones counts as one of the fastest, so it gets no probe of its own. It stays at 200 of 1,000 in the model,
-  and at 334 in `direct`, and owns too few chunks. tests/mesh/test_wan_plans.py has an expected failure.
 - An assignment is still one range, so a dead lab's shards cost their helpers a second sum.
 - S is taken as 1.2 F. By `plan`'s formula it is 1.1 to 1.5 F.
 - A link that carries four gradients in about a second is never measured. Standalone relays are not measured.
-- A restarted lab whose workers have lost their weights gets a full share too. In the model, with 27 s of start-up, one step took 48 s instead of 26.

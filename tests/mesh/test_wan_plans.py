@@ -85,8 +85,8 @@ def test_relays_own_the_chunks_and_a_killed_one_drops_no_other_lab(is_leader):
 @pytest.mark.parametrize("index", [0, 2])
 def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index):
     mesh = create_mesh([Lab(link_share=1.0 if i == index else 0.2) for i in range(4)])
-    mesh.run_steps(3)
+    mesh.run_steps(6)
     peer = mesh.peers[index]
     speed = peer.node.get_peers()[peer.name].speed
     assert (speed.uplink.bytes_per_s or 0) > 0.5 * mesh.bytes_per_s
-    assert len(mesh.plans[3].owners[peer.name]) > 20
+    assert len(mesh.plans[6].owners[peer.name]) > 20

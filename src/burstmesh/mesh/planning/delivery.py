@@ -77,7 +77,7 @@ class DeliveryMonitor:
         limit_s = max(self._min_stall_s, step_s / 2)
         min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
         min_later_count = min_progress * sum(map(len, plan.owners.values()))
-        later_counts = {name: _count_later_chunks(h, plan.step) for name, h in peers.items()}
+        later_counts = {n: count_received_chunks(h, plan.step + 1) for n, h in peers.items()}
         for link, count in owed_counts.items():
             stall, later_count = self._stalls.get(link), later_counts[link[1]]
             if (
@@ -171,12 +171,12 @@ def count_owed_chunks(
     return {link: counts[link] for link in sorted(ready_links) if link[0] != link[1]}
 
 
-def _count_later_chunks(heartbeat: Heartbeat, step: int) -> int:
-    """Return the number of sums and finished chunks that the peer has of the steps after `step`."""
+def count_received_chunks(heartbeat: Heartbeat, first_step: int) -> int:
+    """Return the number of sums and finished chunks that the peer has from `first_step` on."""
     return sum(
         len(receipt.finished) + sum(len(chunks) for _, chunks in receipt.pool_sums)
-        for later_step, report in heartbeat.steps.items()
-        if later_step > step
+        for step, report in heartbeat.steps.items()
+        if step >= first_step
         for receipt in report.receipts
     )
 

@@ -12,6 +12,7 @@ from functools import partial
 
 from burstmesh.mesh.messages import Heartbeat, Padding, Plan
 from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.planning.delivery import count_received_chunks
 from burstmesh.runtime import Link, Runtime
 
 PROBE_S = 3.0
@@ -21,8 +22,8 @@ MAX_PADDING_BYTES = 1 << 18
 OUTSTANDING_COUNT = 2
 FAST_SHARE = 0.8
 """A lab is among the fastest if both of its estimates have this share of the highest one."""
-STARTUP_INTERVAL_S = PROBE_S + 1.0
-"""Between the first weights and the first sums, the links are idle, and probes cost nothing."""
+IDLE_INTERVAL_S = PROBE_S + 1.0
+"""Before the first sums of a long step, the links are idle, and probes cost nothing."""
 MIN_INTERVAL_S = 20.0
 NON_OWNER_INTERVAL_S = 120.0
 INTERVAL_S = 600.0
@@ -75,35 +76,36 @@ class ProbeSchedule:
 
     def __init__(self) -> None:
         self._probed_at: dict[str, float] = {}
-        self._started_at = math.inf
-        self._probe_step = 0
-        self._is_starting = True
+        self._step, self._is_first_step = 0, True
+        self._first_at = self._step_started_at = self._previous_step_s = math.inf
+        self._is_step_checked = False
 
     def select_lab(
         self, peers: Mapping[str, Heartbeat], step: int, next_plan: Plan | None, now: float
     ) -> str | None:
         """Probe at most one lab at the start of each `step`, but several in this leader's first."""
-        if not self._probe_step:
-            self._started_at, self._probe_step = now, step
-        if len(peers) == 1 or not next_plan or any(h.speed.probe for h in peers.values()):
+        if step != self._step:
+            self._is_first_step = self._is_step_checked = not self._step
+            self._previous_step_s, self._step_started_at = now - self._step_started_at, now
+            self._step, self._first_at = step, min(self._first_at, now)
+        if len(peers) == 1 or not next_plan or (self._is_step_checked and not self._is_first_step):
             return None
-        self._is_starting &= not any(
-            _has_sums(heartbeat, self._probe_step) for heartbeat in peers.values()
-        )
-        capacities = (heartbeat.pool.capacity for heartbeat in peers.values())
-        is_idle = self._is_starting and all(c.has_weights for c in capacities if c.core_count)
-        if step == self._probe_step and not is_idle:
+        self._is_step_checked = True
+        is_long = self._is_first_step or self._previous_step_s > MIN_INTERVAL_S
+        is_idle = is_long and all(_is_link_idle(heartbeat, step) for heartbeat in peers.values())
+        last_probe_at = max(self._probed_at.values(), default=-math.inf)
+        if now < last_probe_at + (IDLE_INTERVAL_S if is_idle else MIN_INTERVAL_S):
             return None
-        self._probe_step = step
-        interval_s = STARTUP_INTERVAL_S if self._is_starting else MIN_INTERVAL_S
-        if now < max(self._probed_at.values(), default=-math.inf) + interval_s:
+        if self._is_first_step and not is_idle:
             return None
-        if name := self._find_due_lab(peers, next_plan, now):
+        if name := self._find_due_lab(peers, next_plan, is_idle, now):
             self._probed_at[name] = now
         return name
 
-    def _find_due_lab(self, peers: Mapping[str, Heartbeat], plan: Plan, now: float) -> str | None:
-        """The steps themselves lower an estimate, so one of the fastest labs is probed only once.
+    def _find_due_lab(
+        self, peers: Mapping[str, Heartbeat], plan: Plan, is_idle: bool, now: float
+    ) -> str | None:
+        """The steps themselves lower an estimate, so each of the fastest labs is probed only once.
 
         It may be much faster than the others, which limit it while all of them exchange data.
         """
@@ -125,11 +127,12 @@ class ProbeSchedule:
         }
         for name in peers.keys() - due_times.keys() - self._probed_at.keys():
             if min(rates[name]) < math.inf:
-                due_times[name] = self._started_at + INTERVAL_S * (not self._is_starting)
+                due_times[name] = self._first_at + INTERVAL_S * (not is_idle)
         due_names = [name for name in peers if due_times.get(name, math.inf) <= now]
         return min(due_names, key=lambda n: (due_times[n], get_interval_s(n)), default=None)
 
 
-def _has_sums(heartbeat: Heartbeat, step: int) -> bool:
-    receipts = heartbeat.get_step_report(step).receipts
-    return bool(heartbeat.get_finished_mask(step) or any(r.pool_sums for r in receipts))
+def _is_link_idle(heartbeat: Heartbeat, step: int) -> bool:
+    capacity = heartbeat.pool.capacity
+    is_loading = capacity.core_count and not capacity.has_weights
+    return not (heartbeat.speed.probe or is_loading or count_received_chunks(heartbeat, step))
