@@ -17,9 +17,11 @@ def test_every_peer_names_the_lab_whose_link_delays_the_step(cause, expected_tex
     mesh = start_mesh((4,) * 5)
     for peer in mesh.peers:
         peer.lab.shard_s = 3.0
-    mesh.run_steps(1)
-    step = mesh.step + 1
-    assert mesh.world.run_until(lambda: all(p.committed_step == step for p in mesh.peers), 20)
+    mesh.run_steps(4)  # Until the estimates have followed, the leader repeats shards.
+    assert mesh.world.run_until(
+        lambda: mesh.peers[0].node.steps.get_step(mesh.step + 1).is_complete, 20
+    )
+    mesh.world.run_until(lambda: False, 0.2)
     pairs = [("p02", peer.name) for peer in mesh.peers]
     mesh.network.payload_cuts = {pair if cause == "uplink" else pair[::-1] for pair in pairs}
     assert mesh.world.run_until(lambda: "gradient chunks" in mesh.peers[0].describe_state(), 20)

@@ -5,7 +5,7 @@ that owns the fraction f of the chunks
 
     sends     (1 - f) S + (n - 1) f F
     receives  (c - 1) f S + (1 - f) F
-    merges    c f S
+    merges    c f S, and codes the resulting f F
 
 A relay also receives and sends every byte of the links that it forwards. This *exchange* overlaps
 the pools' last backward pass. See journal/planner.md.
@@ -142,7 +142,8 @@ class StepModel:
             (received, lab.downlink),
             (Cost(received.fixed + pool_bytes, received.per_share), max(lab.lan, lab.downlink)),
         )
-        merge_s = len(self.contributors) * sum_bytes * lab.merge_s_per_byte
+        merged_bytes = len(self.contributors) * sum_bytes + self.workload.gradient_bytes
+        merge_s = merged_bytes * lab.merge_s_per_byte
         traffic = Cost(
             delay_s + (pool_bytes + sent.fixed + received.fixed) * lab.traffic_s_per_byte,
             (sent.per_share + received.per_share) * lab.traffic_s_per_byte,
