@@ -46,6 +46,7 @@ def test_a_lab_that_is_cut_from_the_leader_keeps_computing(worker_counts):
     name = mesh.peers[-1].name
     mesh.network.cuts["cut"] = list_pairs("p00", name)
     mesh.world.run_until(lambda: False, 20)
+    mesh.world.job_stall_probability = 0.0  # A leader whose jobs stall for 3 s must resign.
     require_steps(mesh, 5, 20)
     assert mesh.count_shards()[-1] > 0
     assert mesh.peers[0].node.neighbors.reachable.keys().isdisjoint([name])
