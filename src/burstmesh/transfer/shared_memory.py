@@ -21,6 +21,12 @@ from typing import Literal, Protocol, TypeAlias
 
 from burstmesh.memory import allocate_buffer, create_shared_file
 from burstmesh.runtime import Buffer
+from burstmesh.transfer.huge_pages import (
+    HUGE_PAGE_BYTES,
+    advise_kernel,
+    allocate_huge_pages,
+    map_aligned,
+)
 from burstmesh.transfer.messages import Host
 
 HOST_VARIABLE = "BURSTMESH_HOST"
@@ -79,6 +85,9 @@ class SharedMemory(Protocol):
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         """Remove the range from this process's resident set. Its content stays."""
 
+    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
+        """`start` is a multiple of their size. Call this off the event thread."""
+
     def clear_segment(self, segment: Segment) -> None:
         """Free the pages of a segment that this process has created. Readers then find zeros."""
 
@@ -124,13 +133,15 @@ class LinuxSharedMemory:
             return None  # The cap would count this mapping in addition to the process's own.
         try:
             with _open_location(location) as descriptor:
-                memory = mmap.mmap(descriptor, byte_count, prot=mmap.PROT_READ)
+                if os.fstat(descriptor).st_size < byte_count:
+                    return None
+                memory = map_aligned(descriptor, byte_count)
                 descriptor = os.dup(descriptor)
         except (OSError, ValueError):
             return None
-        weakref.finalize(memory, os.close, descriptor)
+        weakref.finalize(memory.obj, os.close, descriptor)
         own_location = f"{os.getpid()} {descriptor} {get_segment_name(location)}"
-        return Segment(own_location, memoryview(memory))
+        return Segment(own_location, memory)
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         """A mapping of every sender's segment would count against the reader's cap."""
@@ -150,9 +161,13 @@ class LinuxSharedMemory:
         _apply_lock(segment, fcntl.LOCK_UN)
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
-        if isinstance(memory := segment.memory.obj, mmap.mmap):
-            start -= start % mmap.PAGESIZE
-            memory.madvise(mmap.MADV_DONTNEED, start, stop - start)
+        advise_kernel(segment.memory[start - start % mmap.PAGESIZE : stop], mmap.MADV_DONTNEED)
+
+    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
+        byte_count = (min(stop, len(segment.memory)) - start) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
+        if byte_count and segment.location and not self._has_address_limit:
+            with contextlib.suppress(OSError):
+                allocate_huge_pages(get_descriptor(segment.location), byte_count, start)
 
     def clear_segment(self, segment: Segment) -> None:
         if isinstance(memory := segment.memory.obj, mmap.mmap):

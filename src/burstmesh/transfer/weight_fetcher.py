@@ -45,6 +45,7 @@ class WeightFetcher:
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
+        self._is_aggregator = not plan.max_shards
         self._keeps_all_deltas = plan.relay_bytes >= plan.weight_bytes // 4
         self._window = plan.fetch_bytes // max(store.sizes)
         self._connections = connections
@@ -142,6 +143,8 @@ class WeightFetcher:
         def decode_chunk() -> bool:
             if not isinstance(holder, Segment):
                 return compute_digest(payload) == message.digest
+            if self._is_aggregator:
+                segments.prepare_chunk(index)
             output = segments.view_chunk(holder, index)
             if not message.is_delta:
                 output[:] = payload

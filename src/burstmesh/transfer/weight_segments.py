@@ -22,6 +22,8 @@ from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_
 _ALIGNMENT = 64
 _ENTRY_BYTES = 8
 _NO_GENERATION = 0
+_REGION_BYTES = 16 << 20
+"""The unit in which huge pages are requested."""
 ALL_CHUNKS = Stripe(0, 1)
 
 
@@ -44,6 +46,7 @@ class WeightSegments:
         self._foreign: dict[str, Segment] = {}
         """By name. A segment outlasts its owner as long as some process has it open."""
         self._locked: set[Segment] = set()
+        self._prepared_regions: set[int] = set()
 
     @property
     def has_own_pages(self) -> bool:
@@ -72,6 +75,15 @@ class WeightSegments:
             if needs_lock:
                 self._memory.release_lock(own)
         return own
+
+    def prepare_chunk(self, chunk_index: int) -> None:
+        """Call this off the event thread, before writing a chunk that others will map."""
+        assert self.own
+        start, stop = self._get_range(self.own, chunk_index)
+        for offset in range(start - start % _REGION_BYTES, stop, _REGION_BYTES):
+            if offset not in self._prepared_regions:
+                self._prepared_regions.add(offset)
+                self._memory.request_huge_pages(self.own, offset, offset + _REGION_BYTES)
 
     def mark_chunk(self, chunk_index: int, is_written: bool) -> None:
         assert self.own and self.own_generation is not None
@@ -143,7 +155,7 @@ class WeightSegments:
         """Free the own segment's pages if the peer has closed its generation."""
         if self.own and self.has_own_pages and self._is_own_closed(open_generations):
             self._memory.clear_segment(self.own)
-            self.own_generation = _NO_GENERATION
+            self.own_generation, self._prepared_regions = _NO_GENERATION, set()
 
     def _is_own_closed(self, open_generations: Collection[int]) -> bool:
         return self.own_generation is not None and self.own_generation not in open_generations

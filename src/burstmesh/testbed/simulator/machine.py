@@ -86,5 +86,8 @@ class SimulatedMemory:
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         pass
 
+    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
+        pass
+
     def clear_segment(self, segment: Segment) -> None:
         segment.memory[:] = bytes(len(segment.memory))
