@@ -13,9 +13,9 @@ LINKS = {"megabits_per_s": 2000, "peer_megabits_per_s": 2000}
 
 def create_pool(cache_count, version_count):
     profile = HOSTS | {"cache_count": cache_count, "version_counts": (version_count,)}
-    cap_bytes = 768 << 20 if cache_count else 2 * 10**9
+    cap_bytes = 768 << 20 if cache_count > 1 else 2 * 10**9
     simulated = SimulatedPool(9, workers=15, cap_bytes=cap_bytes, profile=profile, **LINKS)
-    assert simulated.scaled_model.plan.keeps_weights != bool(cache_count)
+    assert simulated.scaled_model.plan.keeps_weights == (cache_count <= 1)
     process_count = len(simulated.launcher.workers)
     simulated.wait_until(lambda: len(simulated.pool.manager.ready) == process_count)
     return simulated
@@ -27,14 +27,14 @@ def count_chunks(simulated):
 
     def handle_message(worker, link, message):
         if isinstance(message, Weights):
-            is_window = simulated.launcher.profile.cache_count and not worker.is_aggregator
+            is_window = simulated.launcher.profile.cache_count > 1 and not worker.is_aggregator
             counts["window" if is_window else "delta" if message.is_delta else "whole"] += 1
 
     simulated.launcher.on_message = handle_message
     return counts
 
 
-@pytest.mark.parametrize(("cache_count", "version_count"), [(0, 2), (3, 1), (3, 2)])
+@pytest.mark.parametrize(("cache_count", "version_count"), [(0, 2), (1, 2), (3, 1), (3, 2)])
 def test_a_host_receives_one_whole_copy_and_then_one_delta_a_step(cache_count, version_count):
     simulated = create_pool(cache_count, version_count)
     counts, chunk_count = count_chunks(simulated), len(simulated.scaled_model.layout.chunks)
@@ -43,7 +43,7 @@ def test_a_host_receives_one_whole_copy_and_then_one_delta_a_step(cache_count, v
     assert counts == {"whole": 3 * chunk_count, "delta": 4 * 3 * chunk_count}
 
 
-@pytest.mark.parametrize(("cache_count", "version_count"), [(0, 2), (3, 1), (3, 2)])
+@pytest.mark.parametrize(("cache_count", "version_count"), [(0, 2), (1, 2), (3, 1), (3, 2)])
 @pytest.mark.parametrize("delay_s", [0.3, SHARD_S / 2, 1.3 * SHARD_S])
 def test_the_weights_of_a_killed_process_stay_on_its_host(cache_count, version_count, delay_s):
     simulated = create_pool(cache_count, version_count)

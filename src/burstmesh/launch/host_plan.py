@@ -13,6 +13,8 @@ from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
 PILOT_BYTES = 100 << 20
 _LOOKAHEAD_STEPS = 4
 """A process starts this many steps before an amendment needs it."""
+_TOTAL_BYTES_PER_VALUE = 3.5
+"""The budget for a host's total of a clipped gradient, with its addends and the stripes."""
 
 
 class HostOption(msgspec.Struct, frozen=True):
@@ -43,27 +45,25 @@ def count_versions(run: RunConfig, step: int) -> int:
 
 def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan) -> HostPlan:
     sizes = [get_weight_bytes(chunk, run.precision) for chunk in layout.chunks]
-    cache_count, process_bytes = count_caches(plan, sizes), _sum_budgets(plan)
-    stripes = [Stripe(index, cache_count) for index in range(cache_count)]
+    process_bytes, version_count = _sum_budgets(plan), count_versions(run, step)
+    cache_count, mapped_bytes = count_caches(plan, sizes), plan.weight_bytes
     if plan.keeps_weights:
-        # A worker that takes over an aggregator's role holds a further copy.
-        mapped_bytes = added_bytes = plan.weight_bytes
-    elif stripes:
-        mapped_bytes = get_largest_stage_bytes(layout, run.precision)
-        cache_plans = (plan_cache(plan, sizes, stripe) for stripe in stripes)
-        added_bytes = sum(map(_sum_budgets, filter(None, cache_plans)))
-        added_bytes += sum(sizes) // cache_count  # A dead cache's segment, beside its successor's.
+        sum_capacity = plan.convert_for_aggregator().get_sum_capacity(True)
+        cache_count = int(sum_capacity < _TOTAL_BYTES_PER_VALUE * layout.size)
     else:
-        return HostPlan(())
-    roles = (AGGREGATOR_ROLE, *map(format_cache_role, stripes))
-    return HostPlan(
-        tuple(
-            HostOption(
-                count * roles, count * (process_bytes + added_bytes), process_bytes - mapped_bytes
-            )
-            for count in range(count_versions(run, step), 0 if stripes else 1, -1)
-        )
-    )
+        mapped_bytes = get_largest_stage_bytes(layout, run.precision)
+
+    def create_option(version_count: int, cache_count: int) -> HostOption:
+        stripes = [Stripe(index, cache_count) for index in range(cache_count)]
+        plans = [plan, *filter(None, (plan_cache(plan, sizes, stripe) for stripe in stripes))]
+        # A dead owner's segment stays beside its successor's.
+        version_bytes = sum(map(_sum_budgets, plans)) + sum(sizes) // max(1, cache_count)
+        roles = version_count * (AGGREGATOR_ROLE, *map(format_cache_role, stripes))
+        return HostOption(roles, version_count * version_bytes, process_bytes - mapped_bytes)
+
+    shapes = dict.fromkeys([(version_count, cache_count), (version_count, 0), (1, cache_count)])
+    useful = ((v, c) for v, c in shapes if c or (v > 1 and plan.keeps_weights))
+    return HostPlan(tuple(create_option(*shape) for shape in useful))
 
 
 def _sum_budgets(plan: MemoryPlan) -> int:

@@ -24,7 +24,13 @@ from burstmesh.net.credential import format_token
 from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
-from burstmesh.worker.roles import AGGREGATOR_ROLE, MAPPING_ROLE, ROLE_VARIABLE, parse_cached_stripe
+from burstmesh.worker.roles import (
+    AGGREGATOR_ROLE,
+    MAPPING_ROLE,
+    REDUCER_ROLE,
+    ROLE_VARIABLE,
+    parse_cached_stripe,
+)
 from burstmesh.worker.status_lines import (
     HEARTBEAT_INTERVAL_S,
     KILLED_WORKER_VARIABLE,
@@ -46,6 +52,7 @@ HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
 _HOST_PLAN_TIMEOUT_S = 1.0
 """The plan follows the opening of the link, and decides the workers' role."""
+_ROLES_BESIDE_CACHES = {"": MAPPING_ROLE, AGGREGATOR_ROLE: REDUCER_ROLE}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -139,10 +146,13 @@ class Pilot:
             environment[PILOT_VARIABLE] = "1"
         if self._killed_worker_ids:
             environment[KILLED_WORKER_VARIABLE] = self._killed_worker_ids.pop()
-        has_caches = any(map(parse_cached_stripe, self._planned_roles))
-        if role := self._roles.get(worker_id) or MAPPING_ROLE * has_caches:
+        role = self._roles.get(worker_id, "")
+        if role := _ROLES_BESIDE_CACHES.get(role, role) if self._has_caches() else role:
             environment[ROLE_VARIABLE] = role
         return environment
+
+    def _has_caches(self) -> bool:
+        return any(map(parse_cached_stripe, self._planned_roles))
 
     def _launch_worker(self, worker_id: str) -> asyncio.Future[WorkerExit]:
         self._exits[worker_id] = asyncio.get_running_loop().create_future()
@@ -226,7 +236,7 @@ class Pilot:
         slots: defaultdict[str, list[asyncio.Task[WorkerExit]]] = defaultdict(list)
         async with asyncio.TaskGroup() as group:
             while True:
-                plan = await self._host_plans.get()
+                plan, had_caches = await self._host_plans.get(), self._has_caches()
                 if settings.adds_aggregators and worker_count > 1:
                     self._planned_roles = self._choose_roles(plan)
                 self._has_host_plan.set()
@@ -236,11 +246,16 @@ class Pilot:
                 for role in filter(parse_cached_stripe, slots.keys() - counts.keys()):
                     for slot in slots.pop(role):
                         slot.cancel()
-                    for worker_id in [key for key, own in self._roles.items() if own == role]:
-                        self._launcher.terminate(worker_id)
+                    self._terminate_role(role)
+                if had_caches != self._has_caches():
+                    self._terminate_role(AGGREGATOR_ROLE)
                 for role, count in counts.items():
                     while len(slots[role]) < count:
                         slots[role].append(group.create_task(self._run_slot(role)))
+
+    def _terminate_role(self, role: str) -> None:
+        for worker_id in [key for key, own in self._roles.items() if own == role]:
+            self._launcher.terminate(worker_id)
 
     def _choose_roles(self, plan: HostPlan) -> tuple[str, ...]:
         worker_count = self._settings.worker_count

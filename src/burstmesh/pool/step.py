@@ -172,7 +172,7 @@ class PoolStep:
     def list_servers(self) -> set[Worker]:
         """Return the workers that hold weights or sums for others."""
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
-        return servers.union(self.topology.aggregators.values())
+        return servers.union(self.topology.aggregators.values(), self.topology.owners.values())
 
     def list_bound_workers(self) -> set[Worker]:
         """Return the workers that cannot leave this step without a loss of its work."""

@@ -27,7 +27,9 @@ class Topology:
         self.servers: dict[Worker, None] = {}
         """The workers that may relay, reduce and hold checkpoints."""
         self.aggregators: dict[str, Worker] = {}
-        """For each memory domain with several workers, the one that fetches weights and sums."""
+        """For each memory domain with several workers, the one that adds their sums."""
+        self.owners: dict[str, Worker] = {}
+        """Likewise, the one that fetches all weights: a weight cache, or else the aggregator."""
         self.caches: dict[str, list[Worker | None]] = {}
         """For each memory domain with weight caches, that of each stripe if it responds."""
         self._fit_workers: dict[Worker, None] = {}
@@ -41,7 +43,7 @@ class Topology:
         self._bypassing: Collection[Worker] = ()
         self.dedicated_aggregators: list[Worker] = []
         self._workers: Collection[Worker] = ()
-        self._former_aggregators: set[Worker] = set()
+        self._former_owners: set[Worker] = set()
         """The workers that have had the role in this generation."""
         self._proven_relays: set[Worker] = set()
         """The workers that began this generation with weights, and have been prompt since."""
@@ -64,25 +66,40 @@ class Topology:
         self.servers = {worker: None for worker in others if worker in self._fit_workers}
         self._update_caches(step_members)
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
-        for worker in self.servers:
+        for worker in self._fit_workers if self._context.plan.keeps_weights else self.servers:
             if self._worker_counts[worker.memory_domain] > 1 and worker.registration.local_address:
                 candidates[worker.memory_domain].append(worker)
-        previous, self.aggregators = self.aggregators, {}
+        previous_owners, previous_aggregators = self.owners, self.aggregators
+        self.owners, self.aggregators = {}, {}
         for host, members in candidates.items():
-            current = previous.get(host)
-            current = self._find_successor(members) or self._find_replacement(members) or current
-            if current not in members:
-                # A new process has no bases, so its host and its stripe would get whole weights.
-                current = max(
-                    members,
+            owner = None
+            if fetchers := [w for w in members if not w.plan.only_verifies_weights]:
+                owner = self.owners[host] = self._choose_owner(fetchers, previous_owners.get(host))
+                self._former_owners.add(owner)
+            if servers := [worker for worker in members if worker in self.servers]:
+                self.aggregators[host] = max(
+                    servers,
                     key=lambda w: (
-                        self._count_reusable_chunks(w),
-                        w.registration.is_aggregator,
+                        w.plan.only_verifies_weights,
+                        w is owner,
+                        w is previous_aggregators.get(host),
                         w not in self._estimator.running,
                     ),
                 )
-            self.aggregators[host] = current
-            self._former_aggregators.add(current)
+
+    def _choose_owner(self, members: list[Worker], previous: Worker | None) -> Worker:
+        current = self._find_successor(members) or self._find_replacement(members) or previous
+        if current and current in members:
+            return current
+        # A new process may be unable to map the bases, and would then fetch whole weights.
+        return max(
+            members,
+            key=lambda w: (
+                self._count_reusable_chunks(w),
+                w.registration.is_aggregator,
+                w not in self._estimator.running,
+            ),
+        )
 
     def update_tasks(self, tasks: Iterable[Task]) -> None:
         domains = self._worker_counts
@@ -104,7 +121,7 @@ class Topology:
     def _update_caches(self, step_members: Iterable[Worker]) -> None:
         """Even a throttled cache is faster than a whole stripe from the peer for every shard."""
         self.caches = {}
-        for worker in step_members:
+        for worker in () if self._context.plan.keeps_weights else step_members:
             stripe = worker.registration.cached_stripe
             if stripe and not (self._estimator.is_silent(worker) or self.is_direct(worker)):
                 caches = self.caches.setdefault(worker.memory_domain, [None] * stripe.count)
@@ -115,7 +132,7 @@ class Topology:
         """A new aggregator process frees the worker in its role once it maps all of its chunks."""
         for worker in members:
             report = worker.report
-            is_new = worker.registration.is_aggregator and worker not in self._former_aggregators
+            is_new = worker.registration.is_aggregator and worker not in self._former_owners
             is_current = is_new and report.generation == worker.generation
             if is_current and len(report.held_weights) == len(self._context.layout.chunks):
                 return worker
@@ -140,15 +157,14 @@ class Topology:
         return len(worker.report.held_weights) if self._context.plan.keeps_weights else 0
 
     def start_generation(self) -> None:
-        self._former_aggregators.clear()
+        self._former_owners.clear()
         self._proven_relays = {worker for worker in self._workers if worker.has_weights}
         # Return the role to the hosts' own aggregator processes, which have more memory.
         # One that was slow in the previous generation is fit again, and only the role measures it.
         can_serve = self._estimator.can_serve
-        hosts = {
-            w.memory_domain for w in self.dedicated_aggregators if w.has_weights and can_serve(w)
-        }
-        self.aggregators = {h: w for h, w in self.aggregators.items() if h not in hosts}
+        dedicated = (w for w in self._proven_relays if w.registration.is_aggregator)
+        hosts = {w.memory_domain for w in dedicated if can_serve(w)}
+        self.owners = {host: w for host, w in self.owners.items() if host not in hosts}
 
     def find_bases(self, generation: int) -> HostBases:
         return HostBases(self._context, generation, self._workers, self._estimator.can_serve)
@@ -161,9 +177,9 @@ class Topology:
 
     def list_supplied_domains(self) -> set[str]:
         """Return those in which the peer, an aggregator or caches hold the step's weights."""
-        domains = {h for h, w in self.aggregators.items() if w.registration.is_aggregator}
+        domains = {h for h, w in self.owners.items() if w.registration.is_aggregator}
         if not self._context.plan.keeps_weights:
-            domains = {host for host in domains if all(self.caches.get(host, [None]))}
+            domains = {host for host, caches in self.caches.items() if all(caches)}
         return domains | (
             {self._peer_domain} if self._context.config.topology != "relayed" else set()
         )

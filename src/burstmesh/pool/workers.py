@@ -33,7 +33,7 @@ from burstmesh.transfer.messages import (
     WeightDigests,
 )
 from burstmesh.transfer.shared_memory import SharedMemory
-from burstmesh.worker.cache_plans import plan_cache, plan_mapping_worker
+from burstmesh.worker.cache_plans import plan_cache, plan_mapping_worker, plan_reducer
 
 logger = logging.getLogger(__name__)
 
@@ -283,6 +283,8 @@ class WorkerManager:
         plan, layout, precision = context.plan, context.layout, context.run.precision
         if stripe := registration.cached_stripe:
             return plan_cache(plan, [get_weight_bytes(c, precision) for c in layout.chunks], stripe)
+        if registration.maps_caches and registration.is_aggregator:
+            return plan_reducer(plan)
         if registration.maps_caches:
             return plan_mapping_worker(plan, get_largest_stage_bytes(layout, precision))
         return plan.convert_for_aggregator() if registration.is_aggregator else plan

@@ -23,6 +23,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The most threads of one attempt. Their stacks and workspaces are within the budgets."""
     keeps_weights: bool
     """Whether `weight_bytes` holds every weight buffer at once."""
+    only_verifies_weights: bool = False
+    """The process maps its host's chunks only while it hashes them, and never receives any."""
     weight_bytes: int
     """Resident weight buffers, shared or not: at least the largest stage and two further chunks."""
     relay_bytes: int

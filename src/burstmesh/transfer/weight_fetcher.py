@@ -45,6 +45,7 @@ class WeightFetcher:
         self._runtime = runtime
         self._store = store
         self._keeps_weights = plan.keeps_weights
+        self._only_maps = plan.only_verifies_weights
         self._is_aggregator = not plan.max_shards
         self._keeps_all_deltas = plan.relay_bytes >= plan.weight_bytes // 4
         self._window = plan.fetch_bytes // max(store.sizes)
@@ -62,7 +63,7 @@ class WeightFetcher:
         """With their digests, the chunks that can be mapped, even after their owner has died."""
 
     def get_missing(self) -> ChunkSet:
-        indices = (index for stripe in self._missing for index in stripe)
+        indices = (index for stripe in self._missing if not self._only_maps for index in stripe)
         return ChunkSet.from_indices(index for index in indices if index not in self._decoding)
 
     def start_generation(self) -> None:
@@ -115,7 +116,7 @@ class WeightFetcher:
                 self._requested.update(dict.fromkeys(due, link))
                 bases = ChunkSet.from_indices(filter(self._find_base, due))
                 beacon = store.memory.beacon if self._can_map else None
-                chunks = ChunkSet.from_indices(due)
+                chunks = ChunkSet.from_indices(() if self._only_maps else due)
                 link.send(
                     WeightRequest(
                         store.generation,

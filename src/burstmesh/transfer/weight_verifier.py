@@ -14,6 +14,8 @@ from burstmesh.transfer.sums import list_attempt_ids
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.transfer.weight_store import WeightStore
 
+_MAX_MAPPED_BYTES = 4 << 20
+
 
 class WeightVerifier:
     """Calls `on_corrupt` with a chunk's index, at most once a generation.
@@ -29,6 +31,7 @@ class WeightVerifier:
         store: WeightStore,
         on_corrupt: Callable[[int], None],
         max_inline_count: int = 0,
+        unmaps_chunks: bool = False,
     ) -> None:
         self.store = store
         self._runtime = runtime
@@ -36,6 +39,8 @@ class WeightVerifier:
         self._chunks = layout.gradient_chunks
         self._on_corrupt = on_corrupt
         self._max_inline_count = max_inline_count
+        self._unmaps_chunks = unmaps_chunks
+        self._mapped_bytes = 0
         self._queued_count = 0
         self._verified_indices: dict[int, int] = {}
         """For each attempt id, the latest gradient index whose verification has been submitted."""
@@ -88,10 +93,20 @@ class WeightVerifier:
         held_indices = sorted(chunk_indices & store.buffers.keys())
         chunks = [(index, store.buffers[index], store.digests[index]) for index in held_indices]
 
+        unmapped_segments = set(store.mapped_segments.values()) if self._unmaps_chunks else ()
+
         def find_corrupt_chunk() -> int | None:
             # Reading the chunks of a generation that the store has left would map them again.
             due = takewhile(lambda _: entry_count == store.entry_count, chunks)
-            return next((i for i, data, digest in due if compute_digest(data) != digest), None)
+            for index, data, digest in due:
+                if compute_digest(data) != digest:
+                    return index
+                self._mapped_bytes += len(data)
+                if self._mapped_bytes >= _MAX_MAPPED_BYTES:
+                    self._mapped_bytes = 0
+                    for segment in unmapped_segments:
+                        store.memory.unmap_range(segment, 0, len(segment.memory))
+            return None
 
         def finish_job(corrupt_index: int | None) -> None:
             self._queued_count -= 1

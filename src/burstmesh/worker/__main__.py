@@ -175,7 +175,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             os.environ.get(KILLED_WORKER_VARIABLE),
             bool(restarter.segment_location),
             roles.parse_cached_stripe(role),
-            role == roles.MAPPING_ROLE,
+            role in (roles.MAPPING_ROLE, roles.REDUCER_ROLE),
         )
 
     session = WorkerSession(

@@ -1,7 +1,7 @@
-"""The plans of a host whose weights exceed a worker's cap.
+"""The plans of a host whose weights don't fit beside an attempt, or beside its sums.
 
-Several weight caches, each capped like a worker, hold one stripe each and follow it with deltas.
-The host's workers map only the stage in use from them.
+Weight caches, each capped like a worker, hold one stripe each and follow it with deltas. If the
+weights exceed the cap, the host's workers map only the stage in use from them.
 """
 
 from collections.abc import Sequence
@@ -53,6 +53,21 @@ def plan_mapping_worker(plan: MemoryPlan, stage_bytes: int) -> MemoryPlan:
         relay_bytes=0,
         sum_bytes=sum_bytes,
         arena_bytes=plan.arena_bytes + free_bytes,
+    )
+
+
+def plan_reducer(plan: MemoryPlan) -> MemoryPlan:
+    """Return the plan of an aggregator beside caches, which gives the weights' budgets to sums."""
+    plan = plan.convert_for_aggregator()
+    mapped_bytes = plan.fetch_bytes // 8
+    free_bytes = plan.weight_bytes + plan.relay_bytes + plan.fetch_bytes - mapped_bytes
+    return replace(
+        plan,
+        only_verifies_weights=True,
+        weight_bytes=mapped_bytes,
+        relay_bytes=0,
+        fetch_bytes=0,
+        sum_bytes=plan.sum_bytes + free_bytes,
     )
 
 

@@ -6,6 +6,8 @@ from burstmesh.transfer.messages import Stripe
 
 ROLE_VARIABLE = "BURSTMESH_ROLE"
 AGGREGATOR_ROLE = "aggregator"
+REDUCER_ROLE = "reducer"
+"""An aggregator whose host has weight caches."""
 MAPPING_ROLE = "mapping"
 """A worker whose host has weight caches."""
 
@@ -20,4 +22,4 @@ def parse_cached_stripe(role: str) -> Stripe | None:
 
 
 def computes_shards(role: str) -> bool:
-    return role != AGGREGATOR_ROLE and not parse_cached_stripe(role)
+    return role not in (AGGREGATOR_ROLE, REDUCER_ROLE) and not parse_cached_stripe(role)

@@ -97,7 +97,12 @@ class WorkerStateMachine:
             runtime, self.store, plan, self._connections, self._handle_new_weights
         )
         self._verifier = WeightVerifier(
-            runtime, layout, self.store, self._report_corrupt_weights, max_inline_count=2
+            runtime,
+            layout,
+            self.store,
+            self._report_corrupt_weights,
+            max_inline_count=2,
+            unmaps_chunks=plan.only_verifies_weights,
         )
         self._sum_checker = SumChecker(runtime, self._chunks, peer_link)
         staging = SumStaging(resources.shared_memory, plan.staging_bytes)
@@ -142,6 +147,7 @@ class WorkerStateMachine:
         """Return the size of the weights, deltas and sums that the worker holds."""
         store = self.store
         weight_bytes = sum(store.sizes[i] for i in {*store.buffers, *store.mapped_segments})
+        weight_bytes *= not self._plan.only_verifies_weights
         return weight_bytes + store.delta_bytes + self._budget.used_bytes
 
     def close(self) -> None:

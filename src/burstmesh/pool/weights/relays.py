@@ -54,17 +54,19 @@ class RelayTrees:
         self._bases = {g: topology.find_bases(g) for g in {w.generation for w in workers}}
         fixed = {worker: self._find_fixed_sources(worker) for worker in workers}
         receivers = [worker for worker, sources in fixed.items() if sources is None]
-        relays = topology.select_relays(w for w in receivers if not w.registration.maps_caches)
+        relays = topology.select_relays(
+            w for w in receivers if w.plan.keeps_weights or not w.registration.maps_caches
+        )
         if (fixed, relays) == self._inputs:
             return
         self._inputs, self._stripes = (fixed, relays), {}
         self._sources = {worker: sources or [] for worker, sources in fixed.items()}
-        cached_stripes = [*self._trees, *(w.registration.cached_stripe for w in receivers)]
+        cached_stripes = [*self._trees, *(self._get_stripe(w) for w in receivers)]
         for cached in dict.fromkeys(cached_stripes):
             self._update_trees(
                 cached,
-                [worker for worker in receivers if worker.registration.cached_stripe == cached],
-                [worker for worker in relays if worker.registration.cached_stripe == cached],
+                [worker for worker in receivers if self._get_stripe(worker) == cached],
+                [worker for worker in relays if self._get_stripe(worker) == cached],
             )
 
     def build_spec(self, worker: Worker) -> WeightSpec:
@@ -72,9 +74,11 @@ class RelayTrees:
         sources = (find_address(worker, s) if s else None for s in self._sources[worker])
         spec, report = WeightSpec(tuple(sources), self._stripes.get(worker)), worker.report
         is_complete = report.generation == worker.generation and not report.requested_weights
-        is_owner = self._topology.aggregators.get(worker.memory_domain, worker) is worker
-        is_owner |= bool(worker.registration.cached_stripe)
-        is_owner &= not self._topology.maps_peer_weights(worker)
+        is_owner = self._topology.owners.get(worker.memory_domain, worker) is worker
+        is_owner |= bool(self._get_stripe(worker))
+        is_owner &= not (
+            self._topology.maps_peer_weights(worker) or worker.plan.only_verifies_weights
+        )
         if not (is_owner and worker.plan.keeps_weights) or (is_complete and report.held_weights):
             return spec
         bases = self._bases[worker.generation]
@@ -107,16 +111,18 @@ class RelayTrees:
         topology, context = self._topology, self._context
         is_local = topology.is_beside_peer(worker) and context.config.topology == "auto"
         is_direct = is_local or topology.is_direct(worker)
-        if worker.registration.cached_stripe:
+        if self._get_stripe(worker):
             is_used = not is_direct and worker in topology.caches.get(worker.memory_domain, ())
             return [] if not is_used else [None] if topology.is_isolated(worker) else None
         if not is_direct and (caches := topology.caches.get(worker.memory_domain)):
             return [] if worker.registration.is_aggregator else caches
         if is_direct or not self._max_stripe_count:
             return [None]
-        aggregator = topology.aggregators.get(worker.memory_domain, worker)
-        if aggregator is not worker and context.plan.keeps_weights:
-            return [aggregator]
+        owner = topology.owners.get(worker.memory_domain, worker)
+        if owner is not worker and context.plan.keeps_weights:
+            return [owner]
+        if worker.plan.only_verifies_weights:
+            return []
         return [None] if topology.is_isolated(worker) or topology.is_on_demand(worker) else None
 
     def _update_trees(
@@ -133,6 +139,10 @@ class RelayTrees:
         self._stripes |= {relay: index + count * stripe for relay, stripe in trees.stripes.items()}
         for worker, sources in trees.sources.items():
             self._sources[worker] = [source for source in sources for _ in range(count)]
+
+    def _get_stripe(self, worker: Worker) -> Stripe | None:
+        """A cache of all weights is in the same trees as the other processes that keep them."""
+        return None if self._context.plan.keeps_weights else worker.registration.cached_stripe
 
     def _get_mask(self, stripe: int, count: int) -> int:
         if (stripe, count) not in self._masks:

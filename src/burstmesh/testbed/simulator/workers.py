@@ -274,7 +274,7 @@ class SimulatedWorker:
             self.is_aggregator,
             is_replaceable=self.is_aggregator,
             cached_stripe=self.cached_stripe,
-            maps_caches=bool(self._launcher.profile.cache_count) and not self.is_aggregator,
+            maps_caches=bool(self._launcher.profile.cache_count),
         )
 
     def _get_slowdown(self) -> float:
