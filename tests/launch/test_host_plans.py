@@ -42,20 +42,18 @@ def test_an_amended_delay_starts_two_aggregators(tmp_path):
         assert not pool.get_status().suspect_hosts
 
 
-@pytest.mark.parametrize("id_prefix", ["aggregator", "cache-0"])
-def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, id_prefix):
+@pytest.mark.parametrize("keeps_weights", [True, False])
+def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, keeps_weights):
     def is_sufficient(engine, plan):
         options = create_host_plan(run, 1, engine.layout, plan).options
-        return plan.keeps_weights or (
-            id_prefix == "cache-0" and options and len(options[0].roles) <= 6
-        )
+        return plan.keeps_weights or (not keeps_weights and options and len(options[0].roles) <= 6)
 
     path = write_run(tmp_path, steps=100_000, model=MODEL, optimizer=DELAY, batch={"sequences": 3})
     run = load_run_config(path)
     cap_mib = find_smallest_cap(run, is_sufficient)
     with run_external_pool(path, worker_memory=f"{cap_mib}MiB") as pool:
         pilot, killed_pids = pool.start_pilot("worker", "--workers", 2), set()
-        for _ in range(2):
+        for id_prefix in ("cache-0", "aggregator"):
             kill_process(pool, pilot, id_prefix, 2, killed_pids)
         counts = count_faults(pilot.read_events("exit"))
         assert (counts.out_of_memory, counts.errors) == (0, 0)

@@ -388,6 +388,15 @@ class WeightRequest(Message, frozen=True):
     """That of the requester's `WeightStore`. A greater one cancels its earlier requests."""
     resumed_visit: Index = 0
     """Where in `WeightWindow`'s order a retry continues whose hosts die before they have all."""
+    needs_deltas: bool = False
+    """The requester relays to whole hosts. A source without a delta answers with MissingDeltas."""
+
+
+class MissingDeltas(Message, frozen=True):
+    """The requester turns to the peer for `chunks`."""
+
+    generation: int
+    chunks: ChunkSet
 
 
 class WeightMismatch(Message, frozen=True):
@@ -536,7 +545,7 @@ POOL_PROTOCOL = WireProtocol(
     "pool",
     Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
     | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
-    | WeightRequest | Weights | SharedWeights | WeightMismatch
+    | WeightRequest | Weights | SharedWeights | MissingDeltas | WeightMismatch
     | Offer | Credit | SumSize | Sum | StagedSums | StagedSumsRead
     | EchoRequest | EchoReply | CanaryMismatch
     | Boundary | BoundaryOffer | BoundaryCredit | CheckpointRequest | CheckpointReply,

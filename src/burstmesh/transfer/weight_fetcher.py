@@ -13,6 +13,7 @@ from burstmesh.training.shards import ChunkSet
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.connections import Connections
 from burstmesh.transfer.messages import (
+    MissingDeltas,
     SharedWeights,
     WeightMismatch,
     WeightRequest,
@@ -112,21 +113,12 @@ class WeightFetcher:
                 due = [index for index in due if store.find_base(index)]
             # Refilling half of the window at a time saves messages.
             is_due = due and (2 * len(due) >= len(next_chunks) or due[0] == next_chunks[0])
-            if is_due and (link := self._connections.get_link(address)):
-                self._requested.update(dict.fromkeys(due, link))
-                bases = ChunkSet.from_indices(filter(self._find_base, due))
-                beacon = store.memory.beacon if self._can_map else None
-                chunks = ChunkSet.from_indices(() if self._only_maps else due)
-                link.send(
-                    WeightRequest(
-                        store.generation,
-                        chunks,
-                        bases,
-                        beacon,
-                        store.entry_count,
-                        self.resumed_visit,
-                    )
-                )
+            if is_due:
+                self._send_request(address, due)
+
+    def handle_missing_deltas(self, link: Link, message: MissingDeltas) -> None:
+        if message.generation == self._store.generation:
+            self._send_request(None, [i for i in message.chunks if self._requested.get(i) is link])
 
     def handle_weights(self, message: Weights, payload: Buffer) -> None:
         store, index = self._store, message.chunk_index
@@ -183,6 +175,21 @@ class WeightFetcher:
 
     def handle_close(self, link: Link) -> None:
         self._requested = {i: other for i, other in self._requested.items() if other is not link}
+
+    def _send_request(self, address: str | None, indices: list[int]) -> None:
+        store = self._store
+        if link := self._connections.get_link(address):
+            self._requested.update(dict.fromkeys(indices, link))
+            request = WeightRequest(
+                store.generation,
+                ChunkSet.from_indices(() if self._only_maps else indices),
+                ChunkSet.from_indices(filter(self._find_base, indices)),
+                store.memory.beacon if self._can_map else None,
+                store.entry_count,
+                self.resumed_visit,
+                needs_deltas=self._is_aggregator and address is not None,
+            )
+            link.send(request)
 
     def _map_chunks(self, indices: Iterable[int]) -> None:
         """Add those of `indices` that are missing, and have been announced."""

@@ -4,9 +4,9 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from burstmesh.runtime import Link, Runtime
-from burstmesh.training.shards import iterate_bits
+from burstmesh.training.shards import ChunkSet, iterate_bits
 from burstmesh.transfer.deferred import DeferredCall
-from burstmesh.transfer.messages import SharedWeights, WeightRequest, Weights
+from burstmesh.transfer.messages import MissingDeltas, SharedWeights, WeightRequest, Weights
 from burstmesh.transfer.weight_store import WeightStore
 
 _MIN_BATCH_DELAY_S = 0.005
@@ -25,6 +25,7 @@ class _Requests:
     is_local: bool = False
     announced: int = 0
     resumed_visit: int = 0
+    needs_deltas: bool = False
 
 
 class WeightServer:
@@ -50,6 +51,7 @@ class WeightServer:
             requests = self._requests[link] = _Requests(request.generation, request.entry_count)
         if requests.entry_count == request.entry_count:
             requests.resumed_visit = max(requests.resumed_visit, request.resumed_visit)
+            requests.needs_deltas = request.needs_deltas
             requests.chunks |= request.chunks.mask
             requests.bases = requests.bases & ~request.chunks.mask | request.bases.mask
             if (beacon := request.beacon) != requests.beacon:
@@ -81,7 +83,10 @@ class WeightServer:
         requests.chunks &= ~due
         # A requester that maps chunks hears of all of them, so its window does not limit the rate.
         shared = store.shareable_mask & (due | ~requests.announced) if requests.is_local else 0
-        for index in iterate_bits(due & ~shared):
+        expected = iterate_bits(due & ~shared & requests.bases) if requests.needs_deltas else ()
+        if declined := ChunkSet.from_indices(i for i in expected if i not in store.deltas):
+            link.send(MissingDeltas(store.generation, declined))
+        for index in iterate_bits(due & ~shared & ~declined.mask):
             is_delta = bool(requests.bases >> index & 1) and index in store.deltas
             payload = (store.deltas if is_delta else store.buffers)[index]
             self.sent_bytes += len(payload)

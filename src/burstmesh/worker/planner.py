@@ -145,6 +145,7 @@ def plan_memory(run: RunConfig, engine: Engine, memory_cap_bytes: int) -> Memory
         max_threads=thread_count,
         boundary_size=sizes.boundary_bytes,
         keeps_weights=budgets["weight_bytes"] >= sum(chunk_bytes),
+        only_verifies_weights=False,
         **budgets,
     )
 

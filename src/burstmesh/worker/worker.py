@@ -181,6 +181,8 @@ class WorkerStateMachine:
                 self.step.follow_requests()
             case messages.Weights():
                 self._fetcher.handle_weights(message, payload)
+            case messages.MissingDeltas():
+                self._fetcher.handle_missing_deltas(link, message)
             case messages.SharedWeights():
                 self._fetcher.handle_shared(link, message)
             case messages.WeightMismatch():

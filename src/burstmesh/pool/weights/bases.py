@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.transfer.shared_memory import get_segment_name
+from burstmesh.transfer.weight_segments import ALL_CHUNKS
 
 
 class HostBases:
@@ -28,9 +29,8 @@ class HostBases:
                 self._locations[worker.memory_domain].setdefault(
                     get_segment_name(location), location
                 )
-            is_fetching = report.generation != previous or report.requested_weights
             is_owner = worker.registration.is_aggregator and worker.generation == previous
-            if follows_oldest and is_owner and is_fetching and can_serve(worker):
+            if follows_oldest and is_owner and _is_fetching(context, worker) and can_serve(worker):
                 self._fetching_domains.add(worker.memory_domain)
 
     def list_locations(self, worker: Worker) -> tuple[str, ...]:
@@ -42,3 +42,13 @@ class HostBases:
     def is_incomplete(self, worker: Worker) -> bool:
         """Return whether the host is still receiving the previous generation."""
         return worker.memory_domain in self._fetching_domains
+
+
+def _is_fetching(context: PoolContext, worker: Worker) -> bool:
+    """The last chunks are neither requested nor held while they are decoded."""
+    report, stripe = worker.report, worker.registration.cached_stripe or ALL_CHUNKS
+    if worker.plan.only_verifies_weights or not worker.plan.keeps_weights:
+        return False
+    chunk_count = len(range(stripe.index, len(context.layout.chunks), stripe.count))
+    is_incomplete = bool(report.requested_weights) or 0 < len(report.held_weights) < chunk_count
+    return is_incomplete or report.generation != worker.generation
