@@ -33,6 +33,10 @@ These are the prototype's multiply-adds a cycle in the inner loop, **from llvm-m
 
 All pinned runs on three emulated CPUs would take about an hour. One pinned run on each, and the digests of int8 products and of Muon's iteration, gave x86's bits
 in 8.4 CPU-minutes. The modules differ only in int8 products, so `.ci/check-arm` keeps the digests on all three, and trains on one.
+It takes 5 CPU-minutes, and 3:02 to 3:23 on three loaded cores.
+
+One of the first five emulated training runs hung after a fork. The child's backtrace was in qemu itself: `tcg_tb_insert` waited for a lock in GLib's `g_slice_alloc`.
+The script now turns that allocator off, and has a timeout. A stress test of forks did not finish with either setting, so the fix rests on the backtrace.
 
 ## AMX
 

@@ -99,7 +99,14 @@ of a Llama block's seven matrices, whose costs differ 15 times. Each cell is a f
 
 Eight cores are 2.1 times as fast as three, not 2.7. They are 92% busy, but each is slower, as hardware threads would be. The event thread's
 longest delay rose from 22-99 ms to 30-113.
-The threads were not timed apart from the tile.
+
+The thread count by itself, with only these three cases at once. They took 55 to 73 CPU-seconds.
+
+| Latency after a gather of 5 s | Three threads | **Seven** |
+|---|---|---|
+| 355M, 8 cores | 11.2, 9.9, 8.9 | 5.8, 4.9, 5.1 |
+| The same, clipped | 11.7, 11.1, 10.4 | 8.6, 8.3, 9.1 |
+| The recipe's Llama, 4 cores | 11.9, 10.9, 10.9 | 10.3, 10.1, 10.0 |
 
 | CPU-seconds of a step at 355M, from `perf` at a load of 68 | |
 |---|---|
@@ -122,8 +129,8 @@ sequences: 6 s with Zen 5 workers (5.6 s an attempt), and 21 s with Zen 3 (20 s)
 
 | Peer | From the first chunk to the record | With Zen 5 workers | With Zen 3 workers |
 |---|---|---|---|
-| 4 cores, `avx2` | 17 to 21 s, measured | **Doubles the step** | Ties with the computation |
-| 8 cores, `avx2` | 12 to 14 s, measured for GPT-2 | **Sets the pace** | Does not |
+| 4 cores, `avx2` | 15 to 21 s, measured | **Up to doubles the step** | At worst ties with the computation |
+| 8 cores, `avx2` | 10 to 14 s, measured for GPT-2 | **Sets the pace** | Does not |
 | 4 cores, `avx512bf16` | The gather, or 5 s, estimated from the CPU-seconds above | Only if the step is clipped | Does not |
 
 At 1.3B, the shapes' rates give about 390 CPU-seconds on AVX2: 49 s on 8 cores. An attempt costs under four times as much as at 355M, and Muon eight times.
