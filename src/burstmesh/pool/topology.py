@@ -176,8 +176,16 @@ class Topology:
         return self.is_beside_peer(worker) and self._context.config.topology != "relayed"
 
     def list_supplied_domains(self) -> set[str]:
-        """Return those in which the peer, an aggregator or caches hold the step's weights."""
-        domains = {h for h, w in self.owners.items() if w.registration.is_aggregator}
+        """Return those that can hold the step's weights besides another step's.
+
+        Where a dedicated owner is unfit, the step's first worker takes over its role.
+        """
+        counts = Counter(
+            worker.memory_domain
+            for worker in self._workers
+            if worker.registration.is_aggregator and not worker.plan.only_verifies_weights
+        )
+        domains = self.owners.keys() | {host for host, count in counts.items() if count > 1}
         if not self._context.plan.keeps_weights:
             domains = {host for host, caches in self.caches.items() if all(caches)}
         return domains | (

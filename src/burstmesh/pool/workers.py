@@ -147,8 +147,13 @@ class WorkerManager:
             link.send(replace(setup, canary=canary, canary_index=self._count_registration(worker)))
 
     def handle_report(self, worker: Worker, report: Report) -> None:
+        is_complete = len(report.held_weights) == len(self._context.layout.chunks)
+        previous = (worker.report.generation, worker.report.held_weights)
+        is_new = previous != (report.generation, report.held_weights)
+        if is_complete and is_new and worker.registration.cached_stripe:
+            self._context.record_event("weights_received", worker, generation=report.generation)
         worker.report, worker.heard_at = report, next(self._report_numbers)
-        worker.has_weights |= len(report.held_weights) == len(self._context.layout.chunks)
+        worker.has_weights |= is_complete
         if worker not in self.ready:
             self.locate_worker(worker, report.reached_beacon)
             self.ready[worker], worker.ready_at = None, worker.heard_at

@@ -212,6 +212,12 @@ class Reducer:
         """Note that the listener no longer retains the node's totals in `mask`."""
         self._nodes[node_id].missing &= ~mask
 
+    def renew_credits(self) -> None:
+        """Tell the senders that `get_weight_location` has changed."""
+        for node in self._nodes.values():
+            for source in node.inputs.values():
+                self._request_from(node, source, is_credit_due=True)
+
     def request_sums(self) -> None:
         """Give free memory to the inputs that lacked it, earliest chunk first."""
         for source in sorted(self._limited, key=lambda s: get_lowest_bit(s.pending & ~s.requested)):

@@ -359,6 +359,7 @@ class WorkerStateMachine:
         self._server.handle_new_chunks()
         if len(self.store.buffers) == len(self.store.sizes):
             self._budget.capacity_bytes = self._plan.get_sum_capacity(True)
+            self._reducer.renew_credits()
         if self._resources.compute:
             self._resources.compute.notify_job()
 

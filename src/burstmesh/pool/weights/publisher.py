@@ -188,6 +188,7 @@ class WeightPublisher:
                 if len(store.buffers) == len(store.sizes) and slot is not self._copy:
                     digests = tuple(store.digests[index] for index in range(len(store.sizes)))
                     self.latest_digests = WeightDigests(generation, digests)
+                    self._context.record_event("weights_published", generation=generation)
                 slot.server.handle_new_chunks()
 
         self._runtime.submit(_get_queue_name(chunk_index), write_chunk, add_chunk)
