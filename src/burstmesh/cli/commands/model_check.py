@@ -32,6 +32,7 @@ def check_model(
     ] = False,
 ) -> None:
     """Search every schedule of the commit protocol within these bounds for two chosen records."""
+    from burstmesh.testbed.simulator.host_check import check_host
     from burstmesh.testbed.simulator.model_check import MEMBER_NAMES, Bounds, Fault, ModelChecker
     from burstmesh.testbed.simulator.pipeline_check import PipelineChecker
 
@@ -44,8 +45,12 @@ def check_model(
     bounds = Bounds(member_count, step_count or 1, campaigns, commits, faults)
     if is_pipeline and bounds._replace(step_count=1) != Bounds():
         raise InputError("--pipeline takes no other option than --steps")
-    result = (PipelineChecker(step_count or 3) if is_pipeline else ModelChecker(bounds)).run()
+    result = check_host() if is_pipeline else ModelChecker(bounds).run()
+    state_count = result.state_count
+    if is_pipeline and not result.counterexample:
+        result = PipelineChecker(step_count or 3).run()
+        state_count += result.state_count
     violation = "a promise is broken" if is_pipeline else "two records are chosen for one step"
     verdict = violation if result.counterexample else "no violation"
-    print(*result.counterexample or (), f"{result.state_count} states: {verdict}", sep="\n")
+    print(*result.counterexample or (), f"{state_count} states: {verdict}", sep="\n")
     raise typer.Exit(1 if result.counterexample else 0)

@@ -81,6 +81,7 @@ def simulate_steps(
     profile = dataclasses.replace(
         scaled_model.create_profile(hardware.worker_megabits_per_s, min(1, hardware.worker_cpus)),
         leaf_probability=float(not hardware.accepts_connections),
+        version_counts=(1 + run.optimizer.gradient_delay,),
         aggregator_count=hardware.aggregator_count,
     )
     scenario = _create_scenario(scaled_model, hardware)
