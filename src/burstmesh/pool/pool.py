@@ -542,7 +542,7 @@ class Pool:
     def _conclude_assignments(self) -> None:
         """A verdict in one step can reject work of the other, so all precede any delivery."""
         for step in list(self.steps):
-            step.auditor.conclude_audits()
+            step.conclude_audits()
         for step in self.steps:
             step.restart_rejected_assignments()
         self._deliveries.update_hold(may_release=True)

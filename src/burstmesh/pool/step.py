@@ -71,6 +71,8 @@ class PoolStep:
         self.topology, self.relays = topology, relays
         self._roles = RoleBuilder(self.context, topology, relays, pool.estimator)
         self._members: list[Worker] = []
+        self._early_totals: list[tuple[Assignment, int, SummarizedPartial]] = []
+        """They wait for the older step's norms, without which an outlier could pass."""
         self.is_open = True
         self.shard_count = 0
         self.is_blocked = self.has_queued_tasks = False
@@ -191,6 +193,13 @@ class PoolStep:
         self.topology.update_workers(workers, self._members, bypassing)
         self.topology.update_tasks(self.scheduler.iterate_tasks())
 
+    def conclude_audits(self) -> None:
+        early_totals, self._early_totals = self._early_totals, []
+        for assignment, gradient_index, total in early_totals:
+            if assignment in self.scheduler.assignments:
+                self._handle_total(assignment, gradient_index, total)
+        self.auditor.conclude_audits()
+
     def restart_rejected_assignments(self) -> None:
         for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:
             self._restart_assignment(assignment)
@@ -290,6 +299,9 @@ class PoolStep:
     def _handle_total(
         self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
     ) -> None:
+        if self._pool.audits.norms.awaits_reference(assignment.step):
+            self._early_totals.append((assignment, gradient_index, total))
+            return
         self.auditor.handle_total(assignment, gradient_index, total)
         self._stream_totals(assignment)
         if not assignment.incomplete:

@@ -86,11 +86,12 @@ class Auditor:
         self._open: dict[Assignment, _AssignmentAudits] = {}
 
     def add_assignment(self, assignment: Assignment) -> None:
-        norms = self._shared.norms.create_reference(assignment.step)
-        self._open[assignment] = _AssignmentAudits(norms)
+        self._open[assignment] = _AssignmentAudits(NormReference({}))
+        self._shared.norms.assigned_steps.append(assignment.step)
 
     def remove_assignment(self, assignment: Assignment) -> None:
         state = self._open.pop(assignment)
+        self._shared.norms.assigned_steps.remove(assignment.step)
         if not assignment.undelivered:
             self._shared.norms.add_medians(assignment.step, state.norms.medians)
         for audit in state.audits.values():
@@ -148,6 +149,8 @@ class Auditor:
             assignment.incomplete == assignment.gradient_indices,
             self._open[assignment],
         )
+        if is_first:
+            state.norms = self._shared.norms.create_reference(assignment.step)
         assignment.totals[gradient_index] = total.get_checked()
         assignment.incomplete &= ~(1 << gradient_index)
         terms: dict[Attempt, Term] = {}

@@ -64,7 +64,14 @@ class NormHistory:
     """The median norms of the latest delivered steps. A retraction can go back three steps."""
 
     def __init__(self) -> None:
+        self.assigned_steps: list[int] = []
+        """The step of each open assignment."""
         self._medians: dict[int, dict[int, float]] = {}
+
+    def awaits_reference(self, step: int) -> bool:
+        """Return whether the first gradient norms before `step` are still being computed."""
+        has_gradient_norms = len(self._get_latest(step - 1)) > 1
+        return not has_gradient_norms and min(self.assigned_steps, default=step) < step
 
     def create_reference(self, step: int) -> NormReference:
         return NormReference(self._get_latest(step - 1) or self._get_latest(step))
