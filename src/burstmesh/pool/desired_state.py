@@ -124,7 +124,8 @@ class RoleBuilder:
             for child in node.children
         )
         source = self._build_source(node, role)
-        return NodeSpec(source, tuple(inputs), node.is_open, bool(node.released_shard_count))
+        is_only_copy = node.is_host_sum or bool(node.released_shard_count)
+        return NodeSpec(source, tuple(inputs), node.is_open, is_only_copy)
 
     def _build_source(self, source: Task | Node, role: Role) -> SourceSpec:
         routes = []

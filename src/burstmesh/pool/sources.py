@@ -110,10 +110,15 @@ class Node(Source):
     is_open: bool = False
     """The node is a running total that takes further tasks (`pool.reduction.totals`)."""
     released_shard_count: int = 0
-    """The shards that the node took over while it was open. No other process has their sums."""
+    """The shards whose workers have dropped their sums. With any, the node is a total."""
     detached_shards: ShardSet = field(default_factory=ShardSet)
     """Those of former children. The node's sums may contain them, so they get no other route."""
     accepts_remote_inputs: bool = True
+
+    @property
+    def is_host_sum(self) -> bool:
+        """Whether it is local and on an aggregator, which keeps a chunk until the peer has it."""
+        return bool(self.is_local and self.role and self.role.worker.registration.is_aggregator)
 
     def list_tasks(self) -> list["Task"]:
         return [child for child in self.children if isinstance(child, Task)]
@@ -147,6 +152,10 @@ class Task(Source):
     @cached_property
     def shards(self) -> ShardSet:
         return ShardSet.from_range(self.indices.start, self.indices.stop)
+
+    @property
+    def is_summed_by_aggregator(self) -> bool:
+        return any(parent.is_host_sum for parent in self.parents)
 
     @property
     def death_count(self) -> int:

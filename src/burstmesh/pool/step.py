@@ -178,8 +178,11 @@ class PoolStep:
 
     def list_bound_workers(self) -> set[Worker]:
         """Return the workers that cannot leave this step without a loss of its work."""
-        tasks = self.scheduler.iterate_tasks()
-        return self.list_servers().union(t.role.worker for t in tasks if t.role and t.needed)
+        return self.list_servers().union(
+            task.role.worker
+            for task in self.scheduler.iterate_tasks()
+            if task.role and (task.needed or not task.is_summed_by_aggregator)
+        )
 
     def remove_ended_work(self) -> None:
         """Afterwards every task lacks a chunk, and every attempt has a ready worker."""

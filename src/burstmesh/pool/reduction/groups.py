@@ -88,8 +88,9 @@ class ReductionGroups:
         """Drop the roles that are lost or unfit, and find what each source has yet to deliver."""
         self._link_tasks()
         for node in self._groups:
-            if node.role and not self._topology.can_hold(node, node.role.worker):
-                self._step.record_event("reducer_replaced", node.role.worker)
+            if node.role and not self._can_keep_role(node, worker := node.role.worker):
+                fields = self._estimator.describe_worker(worker)
+                self._step.record_event("reducer_replaced", worker, **fields)
                 node.role = None
         self._compute_needs()
         self._drop_lost_totals()
@@ -98,6 +99,13 @@ class ReductionGroups:
                 if task.role and task.role.state == "finished" and not task.needed:
                     task.role = None
                     total.released_shard_count += len(task.indices)
+
+    def _can_keep_role(self, node: Node, worker: Worker) -> bool:
+        if self._topology.can_hold(node, worker):
+            return True
+        is_usable = worker.link.close_reason is None and not self._topology.is_direct(worker)
+        is_total = bool(node.released_shard_count)
+        return is_total and is_usable and self._estimator.can_keep_total(worker)
 
     def _compute_needs(self) -> None:
         nodes = {node.role.role_id: node for node in self._groups if node.role}
@@ -161,6 +169,10 @@ class ReductionGroups:
             if source.parents and isinstance(source, Task):
                 self._groups[source.parents[0]].tasks.append(source)
         self._groups = {node: group for node, group in self._groups.items() if group.tasks}
+        for node in self._groups:
+            if node.is_host_sum:
+                count = sum(len(t.indices) for t in node.list_tasks() if not (t.role or t.needed))
+                node.released_shard_count = max(node.released_shard_count, count)
 
     def _route_new_tasks(self, assignment: Assignment) -> None:
         """Each group costs the peer's link a gradient, so one takes a whole round of attempts.
@@ -189,7 +201,7 @@ class ReductionGroups:
                     del self._groups[total]
                 self._form_group(unrouted + retries, totals)
                 return
-        if can_open and all(map(self._policy.awaits_holder, unrouted)):
+        if can_open and all(self._policy.awaits_holder(task, bool(totals)) for task in unrouted):
             return
         is_due = any(
             task.role and (task.role.fraction >= _GROUPING_FRACTION or task.role.produced)
@@ -251,7 +263,11 @@ class ReductionGroups:
                 self._remove_group(group, [])
             else:
                 totals = self._dissolve_group(group, "lost_total", is_direct=False)
-                self._form_group([task for task in group.tasks if task.role], totals)
+                # With threads they catch up sooner than the peer could receive a further gradient.
+                can_catch_up = bool(totals) and self._estimator.max_threads > 1
+                for task in group.tasks if can_catch_up else ():
+                    self._scheduler.mark_as_retry(task)
+                self._form_group([t for t in group.tasks if t.role or can_catch_up], totals)
             self._compute_needs()
 
     def _will_catch_up(self, task: Task) -> bool:

@@ -20,7 +20,7 @@ MAX_TASKS_PER_CORE = 8
 """Bounds the work that is lost with an aggregator."""
 _MAX_OPEN_DURATIONS = 2 * MAX_TASKS_PER_CORE
 """In task durations. A lost total does not extend it, so the peer receives sums in any case."""
-_MAX_LOST_SHARE = 1 / 8
+_MAX_LOST_SHARE = 1 / 2
 """An assignment that has lost this share of its shards with totals opens no further one."""
 
 
@@ -69,16 +69,21 @@ class TotalPolicy:
             if worker in self._topology.servers:
                 if node_counts[worker] + 1 < worker.plan.max_nodes:  # One is left for a stripe.
                     holders[domain] = worker
-            elif self._estimator.is_throttled(worker) and domain not in self._replaced_domains:
+            elif self._estimator.is_throttled(worker) and not (
+                node_counts[worker] or domain in self._replaced_domains
+            ):
                 self._replaced_domains.add(domain)
                 self._replace_worker(worker)
         return holders
 
-    def awaits_holder(self, task: Task) -> bool:
-        """Return whether `task` keeps its sums, since its host's aggregator may soon be back."""
+    def awaits_holder(self, task: Task, has_open_totals: bool) -> bool:
+        """Return whether `task` keeps its sums, since its host's aggregator may soon be back.
+
+        Otherwise it joins the group of the open totals, when those are flushed.
+        """
         assert task.role
-        is_running = task.role.state in ("waiting", "computing")
-        return is_running and task.role.worker.memory_domain in self._aggregator_domains
+        can_wait = has_open_totals or task.role.state in ("waiting", "computing")
+        return can_wait and task.role.worker.memory_domain in self._aggregator_domains
 
     def handle_loss(self, total: Node) -> None:
         self._lost_shard_counts[total.assignment] += total.released_shard_count
@@ -102,6 +107,7 @@ class TotalPolicy:
             report.has_full_total and report.generation == generation for report in reports
         )
         causes = {
+            "attempt_memory": "blocked" in states,
             "memory": self._lacks_memory,
             "size": any(map(_has_max_size, totals)),
             "idle": now - self._computing_at[assignment] > estimator.timeout_s,

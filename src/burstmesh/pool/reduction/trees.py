@@ -17,6 +17,7 @@ from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ChunkSet
 
 _DEFAULT_FAN_IN = 16
+_AGGREGATOR_FAN_IN = 64
 _MAX_IDLE_LOAD = 4
 """Computing workers reduce too if each idle host would receive more gradients than this."""
 _MIN_STRIPE_CHUNKS = 4
@@ -71,6 +72,8 @@ def build_trees(
         if (topology.is_listening(w) and topology.can_serve_hosts(w))
         or {w.memory_domain} == by_host.keys()
     ]
+    if totals and (aggregators := [w for w in holders if w.registration.is_aggregator]):
+        holders, fan_in = aggregators, context.config.fan_in or _AGGREGATOR_FAN_IN
     host_count = len({worker.memory_domain for worker in holders if worker not in running})
     if len(inputs) > _MAX_IDLE_LOAD * host_count:
         host_count = len({worker.memory_domain for worker in holders})
@@ -180,9 +183,17 @@ class Placement:
         return -sum_bytes, worker in self._running, self._node_counts[worker]
 
     def _get_load(self, worker: Worker) -> int:
-        """An attempt on a lone core counts as a node, since each further node delays it."""
-        is_computing = worker in self._running and worker.is_lone
-        return self._host_loads[worker.memory_domain] + is_computing
+        """An attempt on a lone core counts as a node, since each further node delays it.
+
+        Aggregator processes have more memory, so each takes two nodes before a host's workers do.
+        """
+        load = self._host_loads[worker.memory_domain]
+        if worker.is_lone:
+            return load + (worker in self._running)
+        is_substitute = (
+            self._topology.dedicated_aggregators and not worker.registration.is_aggregator
+        )
+        return load + 2 * bool(is_substitute)
 
     def _add_node(self, node: Node, worker: Worker) -> None:
         self._node_counts[worker] += 1

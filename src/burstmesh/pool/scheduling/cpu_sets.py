@@ -17,14 +17,19 @@ class TaskLimits(NamedTuple):
 
     preferred: int
     largest: int
+    has_next_step: bool = False
+    """That step will use the cores which a last round leaves idle."""
 
 
-def get_task_limits(context: PoolContext) -> TaskLimits:
+def get_task_limits(context: PoolContext, step: int) -> TaskLimits:
     """Prefer several shards a task only if that repeats no forward pass, or if one shard does."""
     plan, token_bytes = context.plan, 4 * (context.model.context_length + 2)
     limit = max(1, min(plan.max_shards, MAX_TOKEN_BYTES // token_bytes))
     preferred = min(limit, plan.max_shards_without_recomputation or limit)
-    return TaskLimits(preferred, min(limit, preferred + 1))
+    has_next_step = (
+        len(context.open_generations) > 1 or context.run.get_version_step(step + 1) < step
+    )
+    return TaskLimits(preferred, min(limit, preferred + (not has_next_step)), has_next_step)
 
 
 class CpuSetState:
@@ -99,6 +104,9 @@ class CpuSetState:
         size = max(1, min(limits.preferred, int((shard_count + self.work) / self.core_count)))
         free_count = max(0, self.core_count - self.attempt_count)
         is_remainder = shard_count < (free_count + self.core_count) * size
+        if limits.has_next_step:
+            max_count = self.core_count + self.core_count // 4 - self.attempt_count
+            is_remainder = shard_count <= max_count * size
         is_last = is_urgent or (is_remainder and not self._has_earlier_attempts)
         task_count = min(len(self.idle), math.ceil(shard_count / size))
         task_count = task_count if is_last else min(task_count, free_count)

@@ -224,6 +224,7 @@ class Dispatcher:
         if not (tasks and ranking.has_spare):
             return 0
         launches, started_count = ranking.launches, 0
+        limits = get_task_limits(self._context, self._step.step_id.step)
         scheduler, is_retry = self._scheduler, bool(tasks[0].lost_workers)
         throughputs: dict[CpuSetState | int, Throughput] = {
             state: self._get_throughput(state, tasks[0]) for state in states
@@ -236,7 +237,7 @@ class Dispatcher:
                     latency_s=launches[key].estimate_end_s(count)
                 )
                 continue
-            sizes = key.choose_task_sizes(count, get_task_limits(self._context), is_retry)
+            sizes = key.choose_task_sizes(count, limits, is_retry)
             if not self._estimator.median_shard_s:
                 # Until a shard has been timed, more workers and hosts may be about to arrive.
                 sizes = [1] * min(len(sizes), key.core_count - key.attempt_count)
@@ -314,7 +315,8 @@ class Dispatcher:
         return has_moved
 
     def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:
-        self._step.record_event("move", attempt.worker, remaining_s=remaining_s)
+        fields = self._estimator.describe_worker(attempt.worker)
+        self._step.record_event("move", attempt.worker, remaining_s=remaining_s, **fields)
         self._scheduler.fail_attempt(attempt)
         if previous := ranking.find_state(attempt.worker.cpu_set):
             ranking.remove_state(previous)

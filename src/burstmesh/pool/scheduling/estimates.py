@@ -38,6 +38,11 @@ _SLOW_FACTOR = 3.0
 """A worker with less than the typical share over this factor serves no other worker."""
 _MIN_MEASURED_FRACTION = 0.1
 _FORWARD_FRACTION = 1 / 3
+_MIN_COMMON_HOSTS = 6
+_MAX_COMMON_TIMEOUTS = 4
+"""A delay of most hosts' reports is the peer's or its link's, for up to this many timeouts."""
+_TOTAL_TIMEOUTS = 3
+"""A silent aggregator keeps its total this long, since its host's shards are lost with that."""
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
 
@@ -88,6 +93,7 @@ class Estimator:
         self._set_costs: dict[CpuSet, float] = {}
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
+        self._common_delay_s = 0.0
         self._has_lost_worker = False
         """In this generation. The only remaining worker may then be a straggler."""
         self._set_shares: dict[CpuSet, float] = {}
@@ -162,6 +168,19 @@ class Estimator:
         self.report_interval_s = _choose_report_interval_s(
             self.median_task_duration_s, len(workers)
         )
+        self._common_delay_s = self._estimate_common_delay_s()
+
+    def _estimate_common_delay_s(self) -> float:
+        """Return three times the silence that some worker on two thirds of the hosts exceeds."""
+        due_at, silences = self._context.get_time() - self.report_interval_s, dict[str, float]()
+        for worker, estimate in self._workers.items():
+            if estimate.silent_since is not None:
+                domain = worker.memory_domain
+                silences[domain] = max(silences.get(domain, 0.0), due_at - estimate.silent_since)
+        if len(silences) < _MIN_COMMON_HOSTS:
+            return 0.0
+        silence_s = sorted(silences.values())[len(silences) // 3]
+        return min(3 * silence_s, _MAX_COMMON_TIMEOUTS * self.timeout_s)
 
     def _find_slow_aggregators(self, workers: Collection[Worker]) -> set[Worker]:
         """An aggregator with a CPU set of its own serves many workers, so their share is no limit.
@@ -279,7 +298,7 @@ class Estimator:
         """Return the time by which the worker's next report is overdue."""
         since = self._workers[worker].silent_since
         silence_s = 0.0 if since is None else self._context.get_time() - since
-        return max(0.0, silence_s - self.report_interval_s)
+        return max(0.0, silence_s - self.report_interval_s - self._common_delay_s)
 
     def estimate_release_s(self, worker: Worker, attempt: Attempt | None) -> float:
         """Return when the worker, which is not idle, can start another attempt."""
@@ -326,6 +345,20 @@ class Estimator:
         is_slow = self.is_slow(worker) and self.is_throttled(worker)
         return not is_slow and self.get_delay_s(worker) <= self.timeout_s
 
+    def can_keep_total(self, worker: Worker) -> bool:
+        """Return whether waiting for `worker` may cost less than computing its total again."""
+        if worker not in self._workers or self.get_link_delay_s(worker):
+            return False
+        is_slow = self._get_share(worker) * _SLOW_FACTOR * _NOISE_FACTOR < self._typical_share
+        is_late = self.get_silence_s(worker) > _TOTAL_TIMEOUTS * self.timeout_s
+        return not (is_late or (is_slow and self.is_throttled(worker)))
+
+    def describe_worker(self, worker: Worker) -> dict[str, float]:
+        """Return the fields of an event that explain a decision against `worker`."""
+        if worker not in self._workers:
+            return {}
+        return {"share": self._get_share(worker), "delay_s": self.get_delay_s(worker)}
+
     def is_slow(self, worker: Worker) -> bool:
         """Return whether `worker` has too little CPU time to serve other hosts."""
         is_below_workers = self._get_share(worker) * _SLOW_FACTOR < self._typical_share
@@ -371,7 +404,8 @@ class Estimator:
         return max(stall_s, self.get_delay_s(attempt.worker))
 
     def _get_stall_s(self, attempt: Attempt) -> float:
-        return self._context.get_time() - attempt.advanced_at - self.report_interval_s
+        due_at = attempt.advanced_at + self.report_interval_s + self._common_delay_s
+        return self._context.get_time() - due_at
 
     def _get_share(self, worker: Worker) -> float:
         return (self._speeds.get(worker) or self._estimate_speed(worker)).share

@@ -78,6 +78,11 @@ class Scheduler:
         task.lost_workers += (attempt.worker,)
         self._end_attempt(task, "attempt_cancelled")
 
+    def mark_as_retry(self, task: Task) -> None:
+        """Give a retry's priority to a finished task whose sums have been lost."""
+        if not (task.role or task.lost_workers):
+            task.lost_workers = tuple(a.worker for a in task.assignment.attempts if a.task is task)
+
     def handle_report(self, worker: Worker) -> None:
         for report in worker.report.attempts:
             attempt = self.attempts.get(report.role_id)
