@@ -122,6 +122,12 @@ So everything but the products takes 7 to 8 s, and only hashing is worth a look.
 **A clipped step repeats little but overlaps nothing.** The benchmark's step exceeds `clip_norm` with its first chunks, so it wastes no work. A step whose norm is
 1.1 times `clip_norm`, spread evenly, would discard what was computed during 83% of the gather. Its latency is the same: stale directions leave the queue.
 
+### In a real peer
+
+A lone 8-core Zen 5 peer with a pool took 4.8 to 6.8 s for a step's first evaluation at 355M, mostly on 4 to 6 cores. Only a lone member evaluates every step twice.
+The last second or so uses at most three cores, which is the thread count of the hashing pass. The cause of the other idle cores is unknown; the GIL is a candidate.
+Keeping glibc's empty heaps for the directions, with `MALLOC_TOP_PAD_` at 64 MiB, gained nothing in the benchmark: 2.5 against 2.8 s of system time in four steps of 12 blocks.
+
 ## Which peers set the pace
 
 With the delay, a step takes at least the longer of its computation and its exchange plus this latency. In the recipe, 16 labs of 120 cores compute 2,048
@@ -131,7 +137,7 @@ sequences: 6 s with Zen 5 workers (5.6 s an attempt), and 21 s with Zen 3 (20 s)
 |---|---|---|---|
 | 4 cores, `avx2` | 15 to 21 s, measured | **Up to doubles the step** | At worst ties with the computation |
 | 8 cores, `avx2` | 10 to 14 s, measured for GPT-2 | **Sets the pace** | Does not |
-| 4 cores, `avx512bf16` | The gather, or 5 s, estimated from the CPU-seconds above | Only if the step is clipped | Does not |
+| 4 cores, `avx512bf16` | The gather, or 5 to 8 s, estimated from the CPU-seconds | Only if the step is clipped | Does not |
 
 At 1.3B, the shapes' rates give about 390 CPU-seconds on AVX2: 49 s on 8 cores. An attempt costs under four times as much as at 355M, and Muon eight times.
 
