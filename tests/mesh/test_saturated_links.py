@@ -49,3 +49,11 @@ def test_unequal_pools_stay_busy_and_repeat_no_shard():
     limit_s = 512 / sum(lab.core_count / lab.shard_s for lab in labs) + Lab.transfer_s
     assert step_s == pytest.approx(limit_s, rel=0.1)
     assert {sum(mesh.count_shards(step)) for step in range(5, 13)} == {512}
+
+
+def test_no_step_on_slower_links_takes_much_longer_than_its_transfers():
+    labs = [Lab(link_share=0.15) for _ in range(4)]
+    mesh = ModelMesh(labs, 512, has_shared_links=True, gradient_delay=1)
+    durations_s, transfer_s = mesh.run_steps(12)[6:], 1.5 * GRADIENT_S / labs[0].link_share
+    assert mean(durations_s) < transfer_s and max(durations_s) < 1.25 * transfer_s
+    assert all(mesh.count_shards())

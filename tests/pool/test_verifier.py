@@ -150,3 +150,11 @@ def test_local_workers_audit_each_other_without_a_verifier(seed):
     simulated.add_local_workers(2)
     simulated.run_step()
     assert simulated.counters["audit"] == 2 and not simulated.verifiers
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_four_local_workers_leave_at_most_one_audit_to_the_verifier(seed):
+    simulated = PilotPool(4, [], audit_fraction=1, seed=seed)
+    simulated.add_local_workers(4)
+    simulated.run_step()
+    assert simulated.counters["audit"] == 4 and simulated.counters["verification"] <= 1
