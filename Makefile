@@ -12,9 +12,9 @@ DEMO := runs/demo
 BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/burstmesh/kernels/c/*)
 TRANSFORMERS4_VENV ?= .venv/transformers4
 # By default, each test process's PyTorch threads would spin on every core.
-test test-export: export OMP_WAIT_POLICY := PASSIVE
+test test-all test-export: export OMP_WAIT_POLICY := PASSIVE
 
-.PHONY: install demo test test-export lint bench clean
+.PHONY: install demo test test-all test-export lint bench clean
 
 install: .venv/installed
 
@@ -27,10 +27,12 @@ demo: install
 		printf '%-21s' $$directory; $(BURSTMESH) log $$directory | tail -n 1; done
 	$(BURSTMESH) verify $(DEMO)/peer-* $(DEMO)/reference
 
+# `test` has the quick tests of tests/selection.toml, unless ARGS is set.
+test: ARGS ?= -m quick
 # Under PYTHONDONTWRITEBYTECODE, each of the tests' processes would compile the package again.
-test: .venv/installed-dev
+test test-all: .venv/installed-dev
 	$(BIN)/python -m compileall -q src
-	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal $(ARGS)
+	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal --instafail $(ARGS)
 
 # Loads exports with transformers 4 as well as 5, and downloads three tokenizers.
 test-export: .venv/installed-dev $(TRANSFORMERS4_VENV)/installed

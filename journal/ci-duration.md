@@ -12,3 +12,12 @@
 
 I expected a few long tests to decide the duration. But the suite is bound by CPU time, and 22 test processes instead of 17 gained nothing under that load.
 The per-test durations hid the import, since it was spread over thousands of child processes; `python -X importtime` showed it.
+
+## A short `make test`
+
+The 4,330 tests took 212 CPU-minutes at commit b2e5017, so nearly two hours on two cores. `make test` now has 992 of them, and took 409 s on two cores of
+a loaded machine, without the installation. Its seven longest tests are the scenarios of the promises with real processes. CI runs the others beside it.
+
+The selection is one list. Marks in the test files would hide its total cost, and a limit on each test's duration would drop exactly those scenarios.
+
+Two tests take almost four minutes under load, and work stealing could start them last. A parallel run now starts with the longest tests. That gain was not measured alone.
