@@ -13,7 +13,7 @@ import os
 import threading
 import time
 import weakref
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from pathlib import Path
 from tempfile import mkstemp
@@ -57,8 +57,9 @@ class MemoryBudget:
         self._resident = weakref.WeakSet[mmap.mmap]()
         """The shared mappings that count in full, although they may be untouched yet."""
         self._spilled = weakref.WeakSet[mmap.mmap]()
-        self._spare: dict[int, mmap.mmap] = {}
-        """A freed mapping of each size. Reusing it avoids a page fault for each 4 KiB."""
+        self._state_lock = threading.Lock()
+        self._spares = defaultdict[int, list[mmap.mmap]](list)
+        """Unused mappings by size. Reusing one avoids a page fault for each 4 KiB."""
         self._slab: mmap.mmap | None = None
         self._slab_offset = 0
         self._freed_ranges: deque[Bytes] = deque()
@@ -74,7 +75,7 @@ class MemoryBudget:
     def __exit__(self, *_: object) -> None:
         _budgets.remove(self)
         self._closed.set()
-        self._spare.clear()
+        self._spares.clear()
 
     def reserve_bytes(self, byte_count: int) -> bool:
         """Return whether `byte_count` more fit, and count them until the next measurement."""
@@ -93,18 +94,23 @@ class MemoryBudget:
         return mapping
 
     def allocate_state(self, byte_count: int, is_recycled: bool) -> Bytes:
-        mapping = self._spare.pop(byte_count, None) if is_recycled else None
-        fits = mapping or byte_count < MIN_MAPPED_BYTES or self.reserve_bytes(byte_count)
-        if not fits and (spilled := self._map_spill_file(byte_count)):
-            return self._view_spilled(spilled, 0, byte_count)  # A reuse would read its old pages.
-        if not mapping:
-            if not (mapping := self.map_state_file(byte_count)) and byte_count < MIN_MAPPED_BYTES:
-                return np.zeros(byte_count, np.uint8)
-            mapping = self.add_resident(mapping or mmap.mmap(-1, byte_count))
+        with self._state_lock:
+            spares = self._spares[byte_count] if is_recycled else []
+            fits = spares or byte_count < MIN_MAPPED_BYTES or self.reserve_bytes(byte_count)
+            if not fits and (spilled := self._map_spill_file(byte_count)):
+                return self._view_spilled(spilled, 0, byte_count)  # A reuse would read old pages.
+            mapping = spares.pop() if spares else self._map_resident(byte_count)
         array = np.frombuffer(mapping, np.uint8)
         if is_recycled:  # Every view of `array` refers to it.
-            weakref.finalize(array, self._spare.setdefault, byte_count, mapping)
+            weakref.finalize(array, _keep_spare, spares, mapping)
         return array
+
+    def prepare_versions(self, byte_count: int, count: int) -> None:
+        """Touch the memory of up to `count` later calls of `allocate_version`."""
+        with self._state_lock:
+            while len(self._spares[byte_count]) < count and self.reserve_bytes(byte_count):
+                self._spares[byte_count].append(mapping := self._map_resident(byte_count))
+                np.frombuffer(mapping, np.uint8)[:: mmap.PAGESIZE] = 0
 
     def allocate_spilled(self, byte_count: int) -> Bytes | None:
         """Return None if `byte_count` fits in memory, or if the disk refuses it."""
@@ -140,6 +146,9 @@ class MemoryBudget:
             if not self._reclaimer.ident:
                 self._reclaimer.start()
         return descriptor, mapping
+
+    def _map_resident(self, byte_count: int) -> mmap.mmap:
+        return self.add_resident(self.map_state_file(byte_count) or mmap.mmap(-1, byte_count))
 
     def _map_spill_file(self, byte_count: int) -> mmap.mmap | None:
         if not (file := self.create_spill_file("spill-", byte_count)):
@@ -224,6 +233,11 @@ def trim_heap() -> None:
     """Return the heap's free pages to the kernel."""
     if malloc_trim := getattr(_libc, "malloc_trim", None):
         malloc_trim(0)
+
+
+def _keep_spare(spares: list[mmap.mmap], mapping: mmap.mmap) -> None:
+    if not spares:
+        spares.append(mapping)
 
 
 def _advise_kernel(array: Bytes, advice: int) -> None:

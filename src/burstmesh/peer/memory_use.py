@@ -2,6 +2,7 @@
 
 import math
 import shutil
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -10,11 +11,14 @@ from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import format_size
 from burstmesh.directory import memory_budget
 from burstmesh.errors import InputError
+from burstmesh.launch.host_plan import count_versions
+from burstmesh.memory import MemoryBudget
 from burstmesh.mesh.replication.verified_state import DIRECTION_QUEUE_COUNT, QUEUE_COUNT
 from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.stage import Engine
+from burstmesh.runtime import Runtime
 from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
-from burstmesh.training.state import list_state_bytes
+from burstmesh.training.state import TrainingState, list_state_bytes
 from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offsets
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.arena import ArenaSizes
@@ -118,6 +122,16 @@ def select_peer_budget(
     if requested_bytes is None:  # A local worker needs about as much as the verifier.
         budget_bytes -= local_worker_count * memory.verifier_bytes
     return max(budget_bytes, memory.min_budget_bytes)
+
+
+def prepare_versions(
+    runtime: Runtime, budget: MemoryBudget, run: RunConfig, state: TrainingState
+) -> None:
+    """A virtual machine's first touch of a page is slow, so do it while the pool fills."""
+    if not state.versions and count_versions(run, state.step + 1) > 1:
+        byte_count = list_version_offsets(state.layout, run.precision)[-1]
+        job = partial(budget.prepare_versions, byte_count, STORED_VERSION_COUNT + 1)
+        runtime.submit("versions", job, lambda _: None)
 
 
 def _check_spill_space(directory: Path, memory: PeerMemory, budget_bytes: int) -> None:

@@ -85,7 +85,7 @@ from burstmesh.peer.joining.founding import complete_founding, is_founding
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.member_router import MemberRouter
-from burstmesh.peer.memory_use import estimate_peer_memory, select_peer_budget
+from burstmesh.peer.memory_use import estimate_peer_memory, prepare_versions, select_peer_budget
 from burstmesh.peer.startup_checks import (
     explain_missing_corpus,
     find_own_member,
@@ -163,7 +163,7 @@ class Peer:
             run, engine, self._memory_plan, len(self._pinned_members), local_count > 0
         )
         budget_bytes = select_peer_budget(directory, memory, options.memory_bytes, local_count)
-        budget = create_memory_budget(directory, budget_bytes, memory.reserved_bytes)
+        budget = self._budget = create_memory_budget(directory, budget_bytes, memory.reserved_bytes)
         self._state_cache = StateCache(directory, self._layout, budget)
         if resources:
             resources.enter_context(budget)
@@ -198,6 +198,7 @@ class Peer:
         """Return only for an upgrade, with the program that takes over."""
         self._runtime = runtime
         self._state_cache.record_step(self._opened.restored.state)
+        prepare_versions(runtime, self._budget, self._run, self._opened.restored.state)
         runtime.event_listeners.append(TimelineRecorder(runtime, self._directory).record_event)
         recorder = StepRecorder(runtime, self._directory)
         runtime.event_listeners.append(recorder.record_event)
