@@ -45,11 +45,12 @@ def test_a_peer_refuses_spill_files_that_exceed_its_disk(peer_directory, monkeyp
 
 @requires_cgroups
 def test_peers_in_small_cgroups_train_through_a_wiped_peer(tmp_path):
-    arguments = "--parts 14m=560MB --workers 1 --worker-memory 256MiB --sequences 3 --steps 4"
+    arguments = "--parts 12m=560MB --workers 1 --worker-memory 256MiB --sequences 3 --steps 4"
     arguments += " --kill-step 3 --wipe --snapshot-interval-steps 1"
     command = [sys.executable, "-m", "benchmarks.large", f"--directory={tmp_path}"]
     output = subprocess.check_output([*command, *arguments.split()], cwd=Path(__file__).parents[2])
-    figures = json.loads(output.splitlines()[-1])["14m"]
+    figures = json.loads(output.splitlines()[-1])["12m"]
     assert figures["equals_reference"] and figures["peer_kills"] and figures["fetched_snapshot"]
     assert figures["peer_memory_kills"] == figures["worker_memory_kills"] == 0
-    assert figures["peak_spilled_gb"] > 0.2
+    state_gb = 12 * 12e6 / 1e9  # The weights, the momentum and two versions.
+    assert figures["peak_spilled_gb"] > state_gb and figures["peak_unreclaimable_gb"] < 0.4

@@ -85,7 +85,8 @@ def estimate_peer_memory(
         for settings in all_settings
     )
     exchanged_bytes = 2 * sum_bytes * (member_count - 1) // member_count
-    copy_count = 1 + (open_count if has_local_workers else not has_delay)
+    # A lone member evaluates each gradient twice, and publishes the first result.
+    copy_count = 1 + (open_count if has_local_workers or member_count == 1 else not has_delay)
     shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
     workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
