@@ -15,6 +15,9 @@ They ran on three cores of a Zen 3 at a load of 50 to 80 from other work, which 
 | Two aggregators, and the base comes from any segment of the host | Chosen for small models, and where memory is short. Three kills in five steps at 355M: the peer sent 1,587 MiB against 1,467 without faults. Peaks of 1,130 MiB (aggregator) and 1,606 MiB (worker, with mapped pages) |
 | For each version, weight caches and an aggregator without weights | Chosen otherwise. On 15 real hosts the previous option's totals overflowed in every step: a clipped gradient needs about 1.2 GB, and it had 0.6 |
 
+A host first left the later step while that step's cache was throttled. Letting a worker take the role shortened simulated steps from 7.9, 8.0 and 8.1 s to 7.4, 7.6 and 7.7
+(8 hosts, standard faults, three seeds).
+
 A cache holds every K-th chunk rather than whole stages. All caches then deliver the first stage together, their sizes are equal, and the relay trees need no new rule.
 
 ## Overwriting a mapped segment

@@ -46,8 +46,8 @@ spec:
             capabilities: {drop: [ALL]}
           resources:
             requests: {cpu: "4"}
-            # Four workers, two aggregators, and the two small processes that supervise them.
-            limits: {memory: 12500Mi}
+            # Four workers, two aggregators, two weight caches, and their two supervisors.
+            limits: {memory: 16600Mi}
           volumeMounts:
             - {name: credential, mountPath: /secret, readOnly: true}
       volumes:

@@ -8,6 +8,7 @@
 #SBATCH --job-name=burstmesh
 #SBATCH --cpus-per-task=8
 # Eight workers and two aggregators at 2 GiB each, and the two processes that supervise them.
+# The workers share their weights, which leaves room for two weight caches at 355M parameters.
 #SBATCH --mem-per-cpu=2590M
 #SBATCH --time=12:00:00
 # --requeue covers preemption and node failures, but not the time limit. USR1 announces that.

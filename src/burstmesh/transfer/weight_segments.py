@@ -13,9 +13,10 @@ the digest of the result decides.
 
 import re
 from collections.abc import Collection, Mapping, Sequence
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from itertools import accumulate, chain
 
+from burstmesh.runtime import Runtime
 from burstmesh.transfer.messages import Stripe
 from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_name
 
@@ -63,10 +64,7 @@ class WeightSegments:
 
     def claim_own(self, generation: int, open_generations: Collection[int]) -> Segment | None:
         """Return the own segment for writing `generation`, or None while others depend on it."""
-        if not (own := self.own):
-            stripe = self._stripe
-            prefix = "" if stripe == ALL_CHUNKS else f"stripe-{stripe.index}-{stripe.count}-"
-            own = self.own = self._memory.create_segment(self._count_bytes(stripe), prefix)
+        own = self._get_own()
         if self.own_generation != generation:
             needs_lock = not self._is_own_closed(open_generations)
             if needs_lock and not self._memory.try_lock(own, "exclusive"):
@@ -84,6 +82,13 @@ class WeightSegments:
             if offset not in self._prepared_regions:
                 self._prepared_regions.add(offset)
                 self._memory.request_huge_pages(self.own, offset, offset + _REGION_BYTES)
+
+    def allocate_own(self, runtime: Runtime, chunk_index: int = 0) -> None:
+        """Take the own segment's page faults in the background, before the first weights arrive."""
+        self._get_own()
+        if chunk_index < len(self._sizes):
+            job = partial(self.prepare_chunk, chunk_index)
+            runtime.submit("weights", job, lambda _: self.allocate_own(runtime, chunk_index + 1))
 
     def mark_chunk(self, chunk_index: int, is_written: bool) -> None:
         assert self.own and self.own_generation is not None
@@ -156,6 +161,13 @@ class WeightSegments:
         if self.own and self.has_own_pages and self._is_own_closed(open_generations):
             self._memory.clear_segment(self.own)
             self.own_generation, self._prepared_regions = _NO_GENERATION, set()
+
+    def _get_own(self) -> Segment:
+        if not self.own:
+            stripe = self._stripe
+            prefix = "" if stripe == ALL_CHUNKS else f"stripe-{stripe.index}-{stripe.count}-"
+            self.own = self._memory.create_segment(self._count_bytes(stripe), prefix)
+        return self.own
 
     def _is_own_closed(self, open_generations: Collection[int]) -> bool:
         return self.own_generation is not None and self.own_generation not in open_generations

@@ -91,6 +91,8 @@ class WorkerSession:
             if link is self.peer_link:
                 self._runtime.record_event("ready", 0)
                 self.store = store
+                if setup.cached_stripe and beacon not in setup.beacons[:1]:  # That is the peer's.
+                    store.segments.allocate_own(self._runtime)
                 self.worker = WorkerStateMachine(
                     self._runtime,
                     setup,
