@@ -11,6 +11,6 @@
   2. B and C cannot tell this from a run in which A's own vote was never written. If they replaced R, the first run would have two committed records for one step. So a record that any member may have accepted must stay the step's only candidate, as in Paxos.
   3. Waiting for C's consent before a proposal only moves the window, since the verdict can follow the consent. It would also let one dead lab stop a majority.
 
-  For the same reason, a retraction is lost if its peer dies before any member has heard it, and is late if that peer is cut off. Only `audit_fraction = 1` prevents all of these, since no unconfirmed sum is then delivered. The peer logs the step in each case.
+  For the same reason, a retraction is late if its peer is cut off, or dies before any member has heard it (restart-forgets-retraction.md). Only `audit_fraction = 1` prevents all of these, since no unconfirmed sum is then delivered. The peer logs the step in each case.
 - **Cost.** Every lab computes a retracted step again, and the retracting lab audits all of its attempts. An accusation that proves false costs the same. Four mesh messages have a new field.
 - **Test.** `tests/simulator/test_retraction.py`, `tests/pool/test_late_accusations.py`.

@@ -38,7 +38,7 @@ def omit_versions_from_snapshots(monkeypatch):
 
 
 def retract_one_step(monkeypatch):
-    wrap_method(monkeypatch, OpenSteps, "select_doubted_steps", lambda f, *items: f(*items)[:1])
+    wrap_method(monkeypatch, OpenSteps, "list_steps", lambda f, *items: f(*items)[:1])
 
 
 def never_return_to_an_older_step(monkeypatch):

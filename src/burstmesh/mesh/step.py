@@ -17,6 +17,7 @@ from burstmesh.training.partial import CheckedPartial, StepId
 
 STREAMING_EPOCH_COUNT = 2
 """An interrupted stream starts a new epoch, so only the first ones take that risk."""
+MAX_EPOCH_INCREMENT = 1 << 40
 
 CreateAllReduce: TypeAlias = Callable[["MeshStep", StepId], AllReduce]
 
@@ -52,6 +53,9 @@ class MeshStep:
         self.is_committed = False
         self.own_results: dict[StepId, OwnResults] = {}
         self._next_epoch = 0
+        self._fresh_epoch: int | None = None
+        """The latest epoch that certainly has no sum of this peer's previous process."""
+        self._reporting_names: set[str] = set()
         self._hold_ids = hold_ids
         self._create_all_reduce = create_all_reduce
         self._all_reduces: dict[StepId, AllReduce] = {}
@@ -81,6 +85,14 @@ class MeshStep:
         """The epoch changes only in `start_next_epoch`, so no doubted sum gets the new one."""
         self.request_epoch(self.epoch + 1)
 
+    def retract_inherited_sums(self) -> None:
+        """The previous process's epochs are unknown, so a random increment avoids all of them.
+
+        This is repeated if a member's first heartbeat has a still higher epoch.
+        """
+        self._next_epoch += 1 + next(self._hold_ids) % MAX_EPOCH_INCREMENT
+        self._fresh_epoch = self._next_epoch
+
     def request_epoch(self, epoch: int) -> None:
         self._next_epoch = max(self._next_epoch, epoch)
 
@@ -98,6 +110,10 @@ class MeshStep:
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         report = heartbeat.get_step_report(self.number)
         self.request_epoch(report.epoch)
+        if sender not in self._reporting_names:
+            self._reporting_names.add(sender)
+            if self._fresh_epoch and report.epoch > self._fresh_epoch:
+                self.retract_inherited_sums()
         if report.epoch != self.epoch:
             report = StepReport()
         self.holds.merge_holds(report.holds)
@@ -176,12 +192,12 @@ class OpenSteps:
                 step.plan = None
                 step.discard_sums()
 
-    def select_doubted_steps(self, delivered_steps: Collection[int]) -> list[MeshStep]:
-        """Return the steps that an accusation of a host puts in doubt.
+    def take_inherited_steps(self) -> list[MeshStep]:
+        """Return the open steps that may have sums of the previous process, on the first call."""
+        numbers, self._inherited_steps = self._inherited_steps, set()
+        return self.list_steps(numbers)
 
-        `delivered_steps` are those to which the host has contributed in this process.
-        """
-        numbers, self._inherited_steps = self._inherited_steps.union(delivered_steps), set()
+    def list_steps(self, numbers: Collection[int]) -> list[MeshStep]:
         return [self.get_step(n) for n in sorted(numbers) if n > self._committed_step]
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:

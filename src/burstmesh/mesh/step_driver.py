@@ -231,8 +231,12 @@ class StepDriver:
         self._schedule_overlap()
 
     def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        for step in self.steps.select_doubted_steps(delivered_steps):
+        """`delivered_steps` are those to which the hosts have contributed in this process."""
+        inherited = self.steps.take_inherited_steps()
+        for step in dict.fromkeys(inherited + self.steps.list_steps(delivered_steps)):
             self.retract_step(step, f"host {host_names} is in doubt")
+            if step in inherited:
+                step.retract_inherited_sums()
             if self._is_proposed(step):
                 logger.error(
                     "step %d may include a wrong result of host %s", step.number, host_names

@@ -189,7 +189,8 @@ class PipelineChecker:
         committed_step = self._states[mesh.members[0].checksum].step
         is_restarted = self._has_happened(mesh, "restart")
         steps = OpenSteps(committed_step, is_restarted, 0, cast(CreateAllReduce, None))
-        numbers = {step.number for step in steps.select_doubted_steps(mesh.delivered_steps)}
+        doubted_steps = steps.take_inherited_steps() + steps.list_steps(mesh.delivered_steps)
+        numbers = {step.number for step in doubted_steps}
         members = tuple(
             m._replace(candidate=None) if self._states[m.checksum].step + 1 in numbers else m
             for m in mesh.members
