@@ -109,7 +109,7 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         return f"another lab to repeat the shards of {failures[0].name}: {failures[0].message}"
     if node.contribution.corpus_error:
         return f"the corpus: {node.contribution.corpus_error}"
-    if node.contribution.is_computing and node.contribution.working_step <= step_id.step:
+    if any(w.is_computing and w.step.number <= step_id.step for w in node.contribution.open_steps):
         return f"this peer's pool: {pool_wait}"
     if node.contribution.is_reading(step_id.step):
         return "the corpus: a read is in progress"
