@@ -100,3 +100,18 @@ It is not applied: it changes the plans after every simulated restart, and the s
 - The rule that only the largest pools compute was deleted with its tests.
 - In the test of noise, step 5 of seed 0 may now repeat shards, since one lab is over twice as slow as every other.
   The step takes 37.0 s with the repeat, and 37.6 s without.
+
+## Set-ups that changed around overlapping pools
+
+A model that had written none of them compared the test changes of the 25 commits up to b32b56b, and those listed by later changes, with their predecessors.
+
+| Change | Verdict |
+|---|---|
+| The peer with corrupt files stays down for 40 steps | Looser. `test_immediate_restart_with_corrupt_files` covers that case again, and requires an intact directory 60 steps later. It passes |
+| The test of saturated links lost its bound on the longest step | Looser. Restored with the old links and limits, and it passes |
+| Local workers that audit each other went from four to two, since 11 of 60 seeds had needed the verifier | Looser. Four workers now may leave it at most one audit, in five seeds |
+| The xfails for a restarted peer's new pool and for a killed streaming peer | The system was fixed, and both pass with their first limits |
+| A flip at `gather` waits for the previous update | Still looser. `test_bit_that_flips_between_preview_and_apply` covers an update with a bit that no rounding removes |
+| The noise test allows a repeat in step 5 | Accepted: only if a lab takes twice as long as all others, for which another test requires a repeat |
+| A threaded worker reports only after it has computed | As strict: both tests require at least one report, with helpers |
+| A coded chunk of step 1 is spared; pauses before approvals; the delay from step 3; more steps before a cut link; no random job stalls where ballots must be stable | As strict: each establishes a state that the test had reached by chance, and keeps its assertions |
