@@ -38,6 +38,21 @@ def test_a_faulty_host_that_runs_all_tasks_does_not_set_the_median():
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
+def test_the_second_step_has_a_reference_although_it_is_computed_before_the_first():
+    simulated = create_pool(2, [2])
+    (faulty,) = simulated.machines
+    simulated.corruptions[faulty] = scale_values(30)
+    second = simulated.start_step(2)
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
+    simulated.add_machine(2)
+    simulated.wait_until(lambda: len(simulated.pool.manager.ready) == 4)
+    assert not second.sums
+    first = simulated.start_step(1, keeps_previous=True)
+    for step in (first, second):
+        simulated.finish_step(step=step)
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
 def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():
     simulated = create_pool(2, [])
     containers = [simulated.add_machine(1, Host(name, "boot-1")) for name in ("first", "second")]

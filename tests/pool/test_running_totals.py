@@ -158,6 +158,31 @@ def test_the_checker_finds_a_retried_shard_that_is_added_twice(monkeypatch):
         simulated.finish_step()
 
 
+def test_the_shards_of_a_total_that_is_lost_after_the_flush_join_the_same_gradient():
+    simulated = create_pool(2, plan={"max_threads": CORE_COUNT})
+    _, _, expected_bytes = simulated.measure_step()
+
+    def kill_aggregator():
+        simulated.wait_until(lambda: any(not total.is_open for total in list_totals(simulated)))
+        simulated.get_worker(list_totals(simulated)[0].role.worker).stop("killed")
+
+    assert simulated.measure_step(kill_aggregator)[2] < 1.1 * expected_bytes
+    assert simulated.counters["total_lost"] == 1
+
+
+def test_a_delay_of_all_hosts_costs_no_total_and_no_attempt():
+    profile = {"workers_per_machine": 2, "core_count": 2, "has_host_aggregators": True}
+    simulated = SimulatedPool(24, workers=12, profile=profile)
+    simulated.start_step()
+    simulated.wait_until(lambda: len(list_totals(simulated)) == 6)
+    for index, machine in enumerate(simulated.launcher.machines):
+        for worker in (w for w in simulated.launcher.workers.values() if w.machine is machine):
+            worker.process.pause()
+            simulated.world.call_later(5 + index / 2, worker.process.resume)
+    simulated.finish_step()
+    assert not (simulated.counters["total_lost"] or simulated.counters["retry"])
+
+
 def test_scenarios_with_several_rounds():
     outcomes = [run_pool_seed(FIRST_TOTALS_SEED + index) for index in range(4)]
     assert [outcome.failure for outcome in outcomes] == [None] * 4

@@ -107,7 +107,7 @@ class PoolContext:
 
 @dataclass(eq=False)
 class StepContext:
-    """What all parts of one step read. `Membership` assigns the attributes with defaults."""
+    """What all parts of one step read. `Membership` decides who may compute it."""
 
     pool: PoolContext
     generation: int
@@ -116,6 +116,8 @@ class StepContext:
     """Those that may compute the step. None stands for all."""
     bound_workers: Collection[Worker] = ()
     """The workers that the other open step depends on."""
+    replaced_domains: set[str] = field(default_factory=set)
+    """Those whose throttled aggregator has been replaced, which happens once a step."""
 
     def record_event(self, name: str, worker: Worker | None = None, **fields: Any) -> None:
         self.pool.record_event(name, worker, self.step_id.step, **fields)

@@ -51,6 +51,7 @@ class Membership:
             if worker.generation not in generations and not worker.registration.is_aggregator:
                 worker.generation = oldest.generation
         for later in steps[1:]:
+            self._replace_throttled_aggregators(later)
             self._preempt_workers(oldest, later)
 
     def offer_workers(self, step: PoolStep, steps: Sequence[PoolStep]) -> None:
@@ -87,6 +88,16 @@ class Membership:
         for generation in generations:
             if free and all(worker.generation != generation for worker in aggregators):
                 free.pop().generation = generation
+
+    def _replace_throttled_aggregators(self, later: PoolStep) -> None:
+        """No worker takes their role in `later`, so their hosts would be idle."""
+        estimator, servers = self._estimator, later.list_servers()
+        for worker in [w for w in self._manager.ready if w.registration.is_aggregator]:
+            is_unused = worker.generation == later.generation and worker not in servers
+            is_slow = is_unused and estimator.is_throttled(worker) and estimator.is_slow(worker)
+            if is_slow and worker.memory_domain not in later.context.replaced_domains:
+                later.context.replaced_domains.add(worker.memory_domain)
+                self._manager.replace_worker(worker)
 
     def _preempt_workers(self, oldest: PoolStep, later: PoolStep) -> None:
         """Take workers from `later` for the retries that `oldest` has no spare for.

@@ -16,6 +16,8 @@ from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import CpuSet, Name, Quantity, Report
 
 DelayCause = Literal["slow attempt", "queued attempt", "death", "straggler", "audit", "transfer"]
+_SAMPLE_INTERVAL_S = 0.02
+"""For each 100 workers. A sample reads them all, and each of their connections requests one."""
 
 
 class CoreTime(msgspec.Struct, frozen=True, array_like=True):
@@ -62,7 +64,7 @@ class UsageMeter:
     def __init__(self, context: PoolContext, manager: WorkerManager) -> None:
         self._context = context
         self._manager = manager
-        self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
+        self._core_count = self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
         self._shard_count = 0
         self._delivered_shards: dict[int, set[int]] = {}
         """By recent step. After a retraction, the pool delivers a step's shards again."""
@@ -75,9 +77,11 @@ class UsageMeter:
     def sample_cores(self) -> float:
         """Add the time since the last call, and return the core count. Call it before changes."""
         now, workers = self._context.runtime.get_time(), self._manager.connected.values()
+        if now - self._sampled_at < _SAMPLE_INTERVAL_S * (len(workers) // 100):
+            return self._core_count
         previous = self._held_since
         self._held_since = {w.cpu_set: previous.get(w.cpu_set, self._sampled_at) for w in workers}
-        core_count = sum(s.core_count * s.core_share for s in self._held_since)
+        core_count = self._core_count = sum(s.core_count * s.core_share for s in self._held_since)
         self._held_s += core_count * (now - self._sampled_at)
         self._sampled_at = now
         return core_count

@@ -43,7 +43,6 @@ class TotalPolicy:
         self._lost_shard_counts: Counter[Assignment] = Counter()
         self._lacks_memory = False
         self._aggregator_domains: set[str] = set()
-        self._replaced_domains: set[str] = set()
 
     def can_open(self, assignment: Assignment) -> bool:
         """A total has any number of inputs, so a configured `fan_in` rules it out."""
@@ -70,9 +69,9 @@ class TotalPolicy:
                 if node_counts[worker] + 1 < worker.plan.max_nodes:  # One is left for a stripe.
                     holders[domain] = worker
             elif self._estimator.is_throttled(worker) and not (
-                node_counts[worker] or domain in self._replaced_domains
+                node_counts[worker] or domain in self._step.replaced_domains
             ):
-                self._replaced_domains.add(domain)
+                self._step.replaced_domains.add(domain)
                 self._replace_worker(worker)
         return holders
 

@@ -100,13 +100,13 @@ class CpuSetState:
         About one attempt runs on each core, and the rest wait. A remainder that would not fill the
         cores again starts at once, since single threads are more efficient than several. If it
         lacks workers, it joins other tasks: a forward pass costs less than a further round's sums.
+        If a next step can fill the cores, only a small remainder starts, which leaves spares.
         """
         size = max(1, min(limits.preferred, int((shard_count + self.work) / self.core_count)))
         free_count = max(0, self.core_count - self.attempt_count)
         is_remainder = shard_count < (free_count + self.core_count) * size
         if limits.has_next_step:
-            max_count = self.core_count + self.core_count // 4 - self.attempt_count
-            is_remainder = shard_count <= max_count * size
+            is_remainder = shard_count <= (free_count + self.core_count // 4) * size
         is_last = is_urgent or (is_remainder and not self._has_earlier_attempts)
         task_count = min(len(self.idle), math.ceil(shard_count / size))
         task_count = task_count if is_last else min(task_count, free_count)
