@@ -6,7 +6,7 @@ import pytest
 
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
-from tests.support.pool_simulation import SHARD_S
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
 def create_pool(shard_count, worker_counts):
@@ -38,19 +38,18 @@ def test_a_faulty_host_that_runs_all_tasks_does_not_set_the_median():
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
-def test_the_second_step_has_a_reference_although_it_is_computed_before_the_first():
-    simulated = create_pool(2, [2])
-    (faulty,) = simulated.machines
-    simulated.corruptions[faulty] = scale_values(30)
-    second = simulated.start_step(2)
-    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
-    simulated.add_machine(2)
-    simulated.wait_until(lambda: len(simulated.pool.manager.ready) == 4)
-    assert not second.sums
-    first = simulated.start_step(1, keeps_previous=True)
-    for step in (first, second):
+@pytest.mark.parametrize("is_second_earlier", [False, True])
+def test_the_first_of_two_open_steps_is_the_reference_of_the_second(is_second_earlier):
+    profile = {"workers_per_machine": 2, "has_host_aggregators": True, "version_counts": (2,)}
+    simulated = SimulatedPool(1, workers=6, profile=profile, get_bits=lambda _: 12)
+    steps = simulated.start_step(), simulated.start_step(keeps_previous=True)
+    simulated.wait_until(lambda: all(step.scheduler.running for step in simulated.pool.steps))
+    first, second = (simulated.get_worker(*s.scheduler.running) for s in simulated.pool.steps)
+    (first if is_second_earlier else second).process.slowdown = 1.4
+    second.compute.corrupt_values = scale_values(30)
+    for step in steps:
         simulated.finish_step(step=step)
-    assert simulated.get_excluded_hosts() == [faulty.name]
+    assert simulated.counters["faulty_worker"]
 
 
 def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():

@@ -4,7 +4,8 @@ import pytest
 
 from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
-from tests.support.pool_simulation import SHARD_S, create_warm_pool
+from tests.support.faulty_hosts import flip_low_bit
+from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 REMOTE_HOSTS = {"workers_per_machine": 3, "core_count": 2, "has_host_aggregators": True}
 PROFILES = {
@@ -92,6 +93,18 @@ def test_both_steps_outlast_a_fault_of_either_aggregator(fault, step_index):
     simulated.apply_fault(simulated.get_worker(aggregator), fault)
     for step in steps:
         simulated.finish_step(6 * SHARD_S, step)
+
+
+def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open():
+    simulated = SimulatedPool(1, workers=6, profile=PROFILES["remote"], audit_fraction=0.9)
+    older, _ = start_two_steps(simulated)
+    for worker in simulated.pool.steps[0].scheduler.running:
+        simulated.get_worker(worker).compute.corrupt_values = flip_low_bit
+    simulated.allows_wrong_sum = lambda step: step == older.step_id.step
+    simulated.finish_step(step=older)
+    simulated.pool.close_step(older.step_id)
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
+    simulated.wait_until(lambda: simulated.counters["verification"] == 2, 3 * SHARD_S)
 
 
 def test_scenarios_with_two_open_steps():

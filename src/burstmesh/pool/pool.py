@@ -388,8 +388,6 @@ class Pool:
         context.generation, context.step_id = context.generation + 1, step_id
         self.step = PoolStep(self._services, *self._free_routes.pop())
         insort(self.steps, self.step, key=lambda step: step.step_id.step)
-        if all(step.auditor is not self._audits.sample_auditor for step in self.steps):
-            self._audits.sample_auditor = self.step.auditor
         for policy in (self.estimator, self.step.topology, self._flows):
             policy.start_generation()
         self._deliveries.start_step(step_id.step)
@@ -408,6 +406,9 @@ class Pool:
 
     def _handle_step_change(self) -> None:
         self.context.open_generations = tuple(s.generation for s in self.steps if s.is_open)
+        auditors = [step.auditor for step in self._list_active_steps()]
+        if self._audits.sample_auditor not in auditors:
+            self._audits.sample_auditor = auditors[-1]
         self._capacity = None
         if self.context.open_generations:
             self._reconciliation.schedule()

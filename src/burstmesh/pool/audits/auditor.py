@@ -44,7 +44,7 @@ class AuditState:
     sample: Audit | None = None
     """The background sample, which has a copy of the weights."""
     sample_auditor: "Auditor | None" = None
-    """That of the sample's step while the pool has it, and then that of a later one."""
+    """That of the sample's step until that closes, and then that of an open one."""
 
     def update_verifier(self, auditors: Iterable["Auditor"]) -> None:
         """Give it the first audit that one of `auditors` requires, or else the sample."""

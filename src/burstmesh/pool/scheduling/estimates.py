@@ -93,7 +93,7 @@ class Estimator:
         self._set_costs: dict[CpuSet, float] = {}
         self._median_cost_s: float | None = None
         self._typical_share = 1.0
-        self._common_delay_s = 0.0
+        self._common_delay_s = self._common_delay_ends_at = 0.0
         self._has_lost_worker = False
         """In this generation. The only remaining worker may then be a straggler."""
         self._set_shares: dict[CpuSet, float] = {}
@@ -168,7 +168,12 @@ class Estimator:
         self.report_interval_s = _choose_report_interval_s(
             self.median_task_duration_s, len(workers)
         )
-        self._common_delay_s = self._estimate_common_delay_s()
+        # The hosts recover one after another, so the allowance declines gradually.
+        now = self._context.get_time()
+        self._common_delay_s = max(
+            self._estimate_common_delay_s(), self._common_delay_ends_at - now
+        )
+        self._common_delay_ends_at = now + self._common_delay_s
 
     def _estimate_common_delay_s(self) -> float:
         """Return three times the silence that some worker on two thirds of the hosts exceeds."""
