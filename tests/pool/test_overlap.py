@@ -97,6 +97,9 @@ def test_both_steps_outlast_a_fault_of_either_aggregator(fault, step_index):
 
 def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open():
     simulated = SimulatedPool(1, workers=6, profile=PROFILES["remote"], audit_fraction=0.9)
+    simulated.run_step()
+    simulated.advance_time(2 * SHARD_S)
+    verification_count = simulated.counters["verification"]
     older, _ = start_two_steps(simulated)
     for worker in simulated.pool.steps[0].scheduler.running:
         simulated.get_worker(worker).compute.corrupt_values = flip_low_bit
@@ -104,7 +107,9 @@ def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open()
     simulated.finish_step(step=older)
     simulated.pool.close_step(older.step_id)
     simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
-    simulated.wait_until(lambda: simulated.counters["verification"] == 2, 3 * SHARD_S)
+    simulated.wait_until(
+        lambda: simulated.counters["verification"] >= verification_count + 2, 3 * SHARD_S
+    )
 
 
 def test_scenarios_with_two_open_steps():

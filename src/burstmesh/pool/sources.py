@@ -114,11 +114,15 @@ class Node(Source):
     detached_shards: ShardSet = field(default_factory=ShardSet)
     """Those of former children. The node's sums may contain them, so they get no other route."""
     accepts_remote_inputs: bool = True
+    has_node_inputs: bool = False
 
     @property
     def is_host_sum(self) -> bool:
-        """Whether it is local and on an aggregator, which keeps a chunk until the peer has it."""
-        return bool(self.is_local and self.role and self.role.worker.registration.is_aggregator)
+        """Whether an aggregator adds tasks here. It keeps each chunk until the peer has it."""
+        is_on_aggregator = (
+            self.is_local and self.role and self.role.worker.registration.is_aggregator
+        )
+        return bool(is_on_aggregator) and not self.has_node_inputs
 
     def list_tasks(self) -> list["Task"]:
         return [child for child in self.children if isinstance(child, Task)]

@@ -104,8 +104,13 @@ class ReductionGroups:
         if self._topology.can_hold(node, worker):
             return True
         is_usable = worker.link.close_reason is None and not self._topology.is_direct(worker)
-        is_total = bool(node.released_shard_count)
-        return is_total and is_usable and self._estimator.can_keep_total(worker)
+        # An aggregator's reports wait behind its sums if the peer reads slowly.
+        is_delayed = worker.registration.is_aggregator and not self._estimator.is_slow(worker)
+        is_total = node.released_shard_count or (is_delayed and self._has_total(node))
+        return bool(is_total) and is_usable and self._estimator.can_keep_total(worker)
+
+    def _has_total(self, node: Node) -> bool:
+        return any(other.released_shard_count for other in self._groups[node].nodes)
 
     def _compute_needs(self) -> None:
         nodes = {node.role.role_id: node for node in self._groups if node.role}
@@ -126,6 +131,8 @@ class ReductionGroups:
     def route_tasks(self) -> None:
         self._link_tasks()
         self._drop_unreachable_totals()
+        for assignment in self._scheduler.assignments:
+            self._regroup_totals(assignment)
         for group in dict.fromkeys(self._groups.values()):
             if not group.nodes[0].is_open:
                 self._divide_if_late(group)
@@ -180,8 +187,7 @@ class ReductionGroups:
         While shards are queued and an earlier group is computing, more attempts are about to start.
         The new ones keep their sums meanwhile. The earlier group does not depend on them.
         """
-        detached = reduce(or_, (node.detached_shards.mask for node in self._groups), 0)
-        tasks, unrouted = [t for t in assignment.tasks if not t.shards.mask & detached], []
+        tasks, unrouted = self._list_attached_tasks(assignment), []
         for task in tasks:
             if task.role and not task.parents and not task.is_direct:
                 topology, worker = self._topology, task.role.worker
@@ -201,7 +207,8 @@ class ReductionGroups:
                     del self._groups[total]
                 self._form_group(unrouted + retries, totals)
                 return
-        if can_open and all(self._policy.awaits_holder(task, bool(totals)) for task in unrouted):
+        has_totals = any(node.is_open or node.released_shard_count for node in self._groups)
+        if can_open and all(self._policy.awaits_holder(task, has_totals) for task in unrouted):
             return
         is_due = any(
             task.role and (task.role.fraction >= _GROUPING_FRACTION or task.role.produced)
@@ -238,8 +245,34 @@ class ReductionGroups:
                 total.is_open = True
                 total.missing = total.needed = assignment.incomplete
                 self._assign_role(total, holder)
-                self._groups[total] = ReductionGroup([total], [task], self._context.get_time())
+                self._add_own_group(total)
         return list(totals.values())
+
+    def _add_own_group(self, total: Node) -> None:
+        self._groups[total] = ReductionGroup([total], total.list_tasks(), self._context.get_time())
+
+    def _regroup_totals(self, assignment: Assignment) -> None:
+        """Group the totals that have outlasted a lost one, now that its retries have workers."""
+        totals = [
+            node
+            for node in self._groups
+            if node.assignment is assignment
+            and not (node.is_open or node.parents or node.is_direct)
+        ]
+        if totals:
+            tasks = [
+                task
+                for task in self._list_attached_tasks(assignment)
+                if not (task.parents or task.is_direct) and (task.role or task.lost_workers)
+                if not (task.role and self._topology.is_direct(task.role.worker))
+            ]
+            for total in totals:
+                del self._groups[total]
+            self._form_group(tasks, totals)
+
+    def _list_attached_tasks(self, assignment: Assignment) -> list[Task]:
+        detached = reduce(or_, (node.detached_shards.mask for node in self._groups), 0)
+        return [task for task in assignment.tasks if not task.shards.mask & detached]
 
     def _drop_unreachable_totals(self) -> None:
         placement = Placement(self._topology, (), ())
@@ -263,11 +296,14 @@ class ReductionGroups:
                 self._remove_group(group, [])
             else:
                 totals = self._dissolve_group(group, "lost_total", is_direct=False)
-                # With threads they catch up sooner than the peer could receive a further gradient.
-                can_catch_up = bool(totals) and self._estimator.max_threads > 1
-                for task in group.tasks if can_catch_up else ():
-                    self._scheduler.mark_as_retry(task)
-                self._form_group([t for t in group.tasks if t.role or can_catch_up], totals)
+                if totals and self._estimator.max_threads > 1:
+                    # With threads they catch up sooner than the peer receives a further gradient.
+                    for task in group.tasks:
+                        self._scheduler.mark_as_retry(task)
+                    for kept in totals:
+                        self._add_own_group(kept)
+                else:
+                    self._form_group([task for task in group.tasks if task.role], totals)
             self._compute_needs()
 
     def _will_catch_up(self, task: Task) -> bool:

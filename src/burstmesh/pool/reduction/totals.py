@@ -75,13 +75,13 @@ class TotalPolicy:
                 self._replace_worker(worker)
         return holders
 
-    def awaits_holder(self, task: Task, has_open_totals: bool) -> bool:
+    def awaits_holder(self, task: Task, has_totals: bool) -> bool:
         """Return whether `task` keeps its sums, since its host's aggregator may soon be back.
 
-        Otherwise it joins the group of the open totals, when those are flushed.
+        Otherwise it joins the next group of totals, or forms one when no total remains.
         """
         assert task.role
-        can_wait = has_open_totals or task.role.state in ("waiting", "computing")
+        can_wait = has_totals or task.role.state in ("waiting", "computing")
         return can_wait and task.role.worker.memory_domain in self._aggregator_domains
 
     def handle_loss(self, total: Node) -> None:

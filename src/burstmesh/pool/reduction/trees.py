@@ -52,19 +52,16 @@ def build_trees(
                 level += children
         return level
 
-    by_host: defaultdict[str, list[Task]] = defaultdict(list)
-    for task in tasks:
-        if task.role:
-            by_host[task.role.worker.memory_domain].append(task)
+    by_host: defaultdict[str, list[Task | Node]] = defaultdict(list)
+    sources: list[Task | Node] = [*tasks, *totals]
+    for source in sources:
+        if source.role:
+            by_host[source.role.worker.memory_domain].append(source)
     fan_in, chunk_count = context.config.fan_in or _DEFAULT_FAN_IN, len(context.chunks)
     inputs: list[Task | Node] = [task for task in tasks if not task.role]
     for host, members in by_host.items():
         sums = add_level(members, -1, fan_in) if host in topology.aggregators else members
         inputs += () if host in topology.reachability.isolated else sums
-    for total in totals:
-        assert total.role
-        by_host.setdefault(host := total.role.worker.memory_domain, [])
-        inputs += () if host in topology.reachability.isolated else [total]
 
     holders = [
         w
@@ -212,6 +209,7 @@ def create_node(context: PoolContext, children: list[Task | Node], stripe: int) 
         stripe=stripe,
         is_local=stripe == -1,
         children=children,
+        has_node_inputs=any(isinstance(child, Node) for child in children),
     )
     for child in children:
         child.parents.append(node)

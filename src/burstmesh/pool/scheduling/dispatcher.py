@@ -269,6 +269,9 @@ class Dispatcher:
             and sibling.role.worker.memory_domain not in homes
         )
         queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
+        if task.is_summed_by_aggregator and self._estimator.max_threads > 1:
+            # With threads, the transfer of its own sums takes longer than their computation.
+            queued += _GRADIENT_TRANSFER * 2 * task.needed.bit_count() / len(self._context.chunks)
         # A running total that one of its attempts cannot reach is computed again.
         queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
         return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
