@@ -49,6 +49,8 @@ MAX_SETTLING_S = 30.0
 MAX_PROVISIONAL_CORES = 32
 """Until then a mesh of this size computes equal shares. A larger one waits for its plan."""
 
+SHORT_STEP_S = 3.0
+"""Shorter steps are planned as early as possible, since a plan takes a tick and a hop."""
 RECHECK_INTERVAL_S = 2.0
 """While a step waits only for its exchange, the next plan is checked this often."""
 SLOW_LEADER_RATIO = 1.5
@@ -143,6 +145,7 @@ class Planner:
         # The step that needs the first one's gradient is planned late, to use its measurements.
         finished_count = peers[leader].get_finished_mask(first_step).bit_count()
         is_due = 2 * finished_count > len(self._chunk_sizes) or first_step + 2 in plans
+        is_due |= self._predictions_s.get(first_step, 0.0) < SHORT_STEP_S
         last_step = min(first_step + 1 + delay * is_due, peers[leader].last_step)
         for step in range(first_step, last_step + 1):
             plan = plans.get(step)
