@@ -110,7 +110,7 @@ def predict_step_seconds(
         "worker-mbit": 10_000,
         "round-trip-ms": 1000 * factors.round_trip_s,
     }
-    if python != arguments.baseline_python:
+    if python == sys.executable:  # An earlier release lacks these options.
         speeds = (factors.peer_core_speed * variant.get_peer_speed(index) for index in indices)
         options |= {"lan-mbit": factors.interface_megabits_per_s}
         options |= {"peer-speed": ",".join(map(str, speeds))}
