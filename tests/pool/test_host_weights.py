@@ -4,6 +4,8 @@ from collections import Counter
 
 import pytest
 
+from burstmesh.testbed.simulator.pool_scenario import FIRST_CACHE_SEED
+from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.transfer.messages import Weights
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
@@ -61,3 +63,9 @@ def test_the_weights_of_a_killed_process_stay_on_its_host(cache_count, version_c
     assert simulated.counters["death"] == 1
     assert counts["whole"] <= chunk_count / 8
     assert not simulated.counters["weight_mismatch"]
+
+
+def test_promises_hold_with_caches_under_mixed_faults():
+    """In the last seed, a bit flips in a cache whose workers map one stage at a time."""
+    outcomes = [run_pool_seed(FIRST_CACHE_SEED + index) for index in (1, 2, 4, 114)]
+    assert [outcome.failure for outcome in outcomes] == [None] * 4

@@ -21,7 +21,15 @@ from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
 from burstmesh.training.codec import pack
 from burstmesh.transfer.messages import BoundaryKind, CanarySpec, Setup
-from burstmesh.worker.compute import Job, JobClock, JobListener, Progress, SumEmitter
+from burstmesh.transfer.weight_coding import compute_digest
+from burstmesh.worker.compute import (
+    CorruptWeightsError,
+    Job,
+    JobClock,
+    JobListener,
+    Progress,
+    SumEmitter,
+)
 from burstmesh.worker.meter import BusyMeter
 
 MAX_SHARDS = 56
@@ -187,7 +195,10 @@ class FakeCompute:
         if self.is_hung:
             return
         error, self.next_error = self.next_error, None
-        wait = None if job.is_cancelled or error else next(steps, None)
+        try:
+            wait = None if job.is_cancelled or error else next(steps, None)
+        except CorruptWeightsError as raised:
+            wait, error = None, raised
         if isinstance(wait, float):
             self._process.call_later(wait * self._get_slowdown(), self._continue_job)
             return
@@ -242,6 +253,9 @@ class FakeCompute:
                 clock.fraction = min(1.0, clock.fraction + part_s / total_s)
                 # The weights are read last, so that a change under a running job has an effect.
                 stage_weights = _join_weights(layout, index, weights)
+                for chunk_index in () if self._setup.plan.keeps_weights else weights:
+                    if compute_digest(weights[chunk_index]) != job.weight_digests[chunk_index]:
+                        raise CorruptWeightsError(chunk_index)  # As the executor does.
                 for shard in shards:
                     inputs = [values[shard, "activation", index], stage_weights]
                     if kind == "gradient":

@@ -28,6 +28,7 @@ from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scaled_model import MAX_SHARD_BITS, ScaledModel, get_typical_bits
 from burstmesh.testbed.simulator.workers import Naming, WorkerProfile
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
+from burstmesh.worker.cache_plans import count_caches
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
 SHARD_S = 13.0
@@ -38,6 +39,8 @@ FIRST_TOTALS_SEED = 1_000_000
 """From this seed on, hosts with aggregators compute several rounds, and so keep running totals."""
 FIRST_OVERLAP_SEED = 2_000_000
 """From this seed on, two steps are also open at once. In some seeds, only some hosts hold both."""
+FIRST_CACHE_SEED = 2 * FIRST_OVERLAP_SEED
+"""From this seed on, those hosts also have weight caches."""
 _LARGEST_CAP_BYTES = 4 << 30
 
 
@@ -111,6 +114,12 @@ class PoolScenario:
         self._exchange_steps = choose([0.0, 0.3]) if seed >= FIRST_OVERLAP_SEED else None
         if self._exchange_steps is not None:
             profile = dataclasses.replace(profile, version_counts=choose([(2,), (2,), (2, 1, 0)]))
+        if seed >= FIRST_CACHE_SEED:
+            sizes = [get_weight_bytes(chunk, precision) for chunk in engine.layout.chunks]
+            cache_count = min(4, count_caches(plan, sizes)) or 1
+            profile = dataclasses.replace(
+                profile, cache_count=cache_count, version_counts=choose([(1,), (2,), (2, 1)])
+            )
         self.expected_step_s = _estimate_step_s(scaled_model, profile, worker_count, max(bits))
         lifetime_steps = choose([50, 50, 10, 4, 2])
         faults = replace(
