@@ -6,6 +6,7 @@ first. So a stripe flows down its tree whatever the other stripes do.
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import filterfalse, islice
 
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer, Link, Runtime
@@ -57,6 +58,10 @@ class WeightFetcher:
         """For each stripe, the chunks to fetch, most urgent first."""
         self._requested: dict[int, Link] = {}
         self._decoding: set[int] = set()
+        self._forwarded: dict[int, int] = {}
+        """The sizes of the deltas in `_decoding` that are relayed, and have left the window."""
+        self._forwarded_bytes = 0
+        self._max_forwarded_bytes = plan.relay_bytes * self._is_aggregator
         self._can_map = True
         self._awaits_own_segment = False
         self._unusable_bases: set[int] = set()
@@ -65,7 +70,8 @@ class WeightFetcher:
 
     def get_missing(self) -> ChunkSet:
         indices = (index for stripe in self._missing if not self._only_maps for index in stripe)
-        return ChunkSet.from_indices(index for index in indices if index not in self._decoding)
+        decoding = self._decoding - self._forwarded.keys()
+        return ChunkSet.from_indices(index for index in indices if index not in decoding)
 
     def start_generation(self) -> None:
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
@@ -107,7 +113,7 @@ class WeightFetcher:
         store = self._store
         window = max(1, total_window * store.chunk_indices.step // max(1, len(self._missing)))
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
-            next_chunks = [index for index, _ in zip(missing, range(window), strict=False)]
+            next_chunks = list(islice(filterfalse(self._forwarded.__contains__, missing), window))
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]
             if self._spec.awaits_bases:
                 due = [index for index in due if store.find_base(index)]
@@ -154,6 +160,14 @@ class WeightFetcher:
         self._decoding.add(index)
         fields = (store.entry_count, message, payload, holder, has_foreign_base)
         self._runtime.submit("weights", decode_chunk, partial(self._finish_chunk, *fields))
+        # Decoding is slower than the links, and no other host should wait for it.
+        used_bytes = store.delta_bytes + self._forwarded_bytes + len(payload)
+        if message.is_delta and used_bytes <= self._max_forwarded_bytes:
+            self._forwarded[index] = len(payload)
+            self._forwarded_bytes += len(payload)
+            store.add_delta(index, payload, message.digest)
+            self._on_chunks()
+            self.request_chunks()
 
     def handle_shared(self, link: Link, message: SharedWeights) -> None:
         """A source also announces chunks that this worker has not requested, even a former one."""
@@ -221,11 +235,13 @@ class WeightFetcher:
         """
         store, index, stripe_count = self._store, message.chunk_index, len(self._missing)
         self._decoding.remove(index)
+        self._forwarded_bytes -= self._forwarded.pop(index, 0)
         if isinstance(holder, Segment):
             store.segments.mark_chunk(index, is_written=False)
         is_current = entry_count == store.entry_count and stripe_count
         if is_current and not is_intact:
             self._unusable_bases.add(index)
+            store.drop_delta(index)
         if is_current and not (is_intact or has_foreign_base):
             self._runtime.record_event("weight_mismatch", 0, chunk_index=index)
             for address in dict.fromkeys([self._spec.sources[index % stripe_count], None]):
@@ -236,7 +252,7 @@ class WeightFetcher:
             stripe = self._spec.relayed_stripe
             is_kept = stripe is not None and self._keeps_all_deltas
             if message.is_delta and (is_kept or index % stripe_count == stripe):
-                store.add_delta(index, payload)
+                store.add_delta(index, payload, message.digest)
             self._on_chunks()
         self.request_chunks()
 

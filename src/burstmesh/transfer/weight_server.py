@@ -79,7 +79,8 @@ class WeightServer:
         store = self._store
         if requests.generation != store.generation:
             return
-        due = requests.chunks & store.held_mask
+        undecoded = 0 if requests.is_local else requests.bases & store.delta_mask
+        due = requests.chunks & (store.held_mask | undecoded)
         requests.chunks &= ~due
         # A requester that maps chunks hears of all of them, so its window does not limit the rate.
         shared = store.shareable_mask & (due | ~requests.announced) if requests.is_local else 0
@@ -88,10 +89,11 @@ class WeightServer:
             link.send(MissingDeltas(store.generation, declined))
         for index in iterate_bits(due & ~shared & ~declined.mask):
             is_delta = bool(requests.bases >> index & 1) and index in store.deltas
-            payload = (store.deltas if is_delta else store.buffers)[index]
+            payload, digest = (
+                store.deltas[index] if is_delta else (store.buffers[index], store.digests[index])
+            )
             self.sent_bytes += len(payload)
-            message = Weights(store.generation, index, store.digests[index], is_delta)
-            link.send(message, payload)
+            link.send(Weights(store.generation, index, digest, is_delta), payload)
         requests.announced |= shared
         digests: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
         for index in iterate_bits(shared):

@@ -36,7 +36,9 @@ class WeightStore:
         self.shareable_mask = 0
         """The held chunks that others can map."""
         self.digests: dict[int, bytes] = {}
-        self.deltas: dict[int, Buffer] = {}
+        self.deltas: dict[int, tuple[Buffer, bytes]] = {}
+        """With the digest of their chunk, which may not be held yet."""
+        self.delta_mask = 0
         self.delta_bytes = 0
         self.memory = memory
         stripe = stripe or ALL_CHUNKS
@@ -76,7 +78,7 @@ class WeightStore:
             self.generation, self.entry_count = generation, self.entry_count + 1
             self.buffers.clear()  # A cancelled job may still reference the dict.
             self.buffers, self.digests, self.deltas = {}, {}, {}
-            self.held_mask = self.shareable_mask = self.delta_bytes = 0
+            self.held_mask = self.shareable_mask = self.delta_mask = self.delta_bytes = 0
             self.segments.release_locks()
             if (own := self.segments.own) and self.segments.own_generation == generation:
                 for chunk_index, digest in list(self._own_digests.items()):
@@ -134,12 +136,18 @@ class WeightStore:
         if len(self.buffers) == len(self.chunk_indices):
             self._drop_unused_segments()
 
-    def add_delta(self, chunk_index: int, delta: Buffer) -> None:
+    def add_delta(self, chunk_index: int, delta: Buffer, digest: bytes) -> None:
         """Keep `delta` for other workers. Beyond the budget, the oldest are dropped."""
-        self.deltas[chunk_index] = delta
+        self.drop_delta(chunk_index)
+        self.deltas[chunk_index] = (delta, digest)
+        self.delta_mask |= 1 << chunk_index
         self.delta_bytes += len(delta)
         while self.delta_bytes > self._max_delta_bytes:
-            self.delta_bytes -= len(self.deltas.pop(next(iter(self.deltas))))
+            self.drop_delta(next(iter(self.deltas)))
+
+    def drop_delta(self, chunk_index: int) -> None:
+        self.delta_bytes -= len(self.deltas.pop(chunk_index, (b"",))[0])
+        self.delta_mask &= ~(1 << chunk_index)
 
     def evict_chunks(self, chunk_indices: Collection[int]) -> None:
         for chunk_index in chunk_indices:

@@ -184,7 +184,7 @@ class WeightPublisher:
             if generation == store.generation:
                 store.add_chunk(chunk_index, digest, holder)
                 if delta:
-                    store.add_delta(chunk_index, delta)
+                    store.add_delta(chunk_index, delta, digest)
                 if len(store.buffers) == len(store.sizes) and slot is not self._copy:
                     digests = tuple(store.digests[index] for index in range(len(store.sizes)))
                     self.latest_digests = WeightDigests(generation, digests)
