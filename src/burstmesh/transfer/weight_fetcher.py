@@ -6,7 +6,7 @@ first. So a stripe flows down its tree whatever the other stripes do.
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from itertools import filterfalse, islice
+from itertools import filterfalse, islice, takewhile
 
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer, Link, Runtime
@@ -50,6 +50,8 @@ class WeightFetcher:
         self._only_maps = plan.only_verifies_weights
         self._is_aggregator = not plan.max_shards
         self._keeps_all_deltas = plan.relay_bytes >= plan.weight_bytes // 4
+        self._requests_all_deltas = self._is_aggregator and plan.relay_bytes >= plan.weight_bytes
+        """A round trip through the event loop of a large pool's peer can take a second."""
         self._window = plan.fetch_bytes // max(store.sizes)
         self._connections = connections
         self._on_chunks = on_chunks
@@ -109,17 +111,21 @@ class WeightFetcher:
         if self._awaits_own_segment and not self._store.claim_own_segment():
             return
         self._awaits_own_segment = False
+        if len(self._requested) + len(self._forwarded) == sum(map(len, self._missing)):
+            return
         total_window = min(self._window, _SEQUENTIAL_WINDOW) if self.is_sequential else self._window
         store = self._store
         window = max(1, total_window * store.chunk_indices.step // max(1, len(self._missing)))
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
-            next_chunks = list(islice(filterfalse(self._forwarded.__contains__, missing), window))
+            unreceived = filterfalse(self._forwarded.__contains__, missing)
+            next_chunks = list(islice(unreceived, window))
+            if self._requests_all_deltas and not self.is_sequential:
+                next_chunks += takewhile(self._find_base, unreceived)
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]
             if self._spec.awaits_bases:
                 due = [index for index in due if store.find_base(index)]
             # Refilling half of the window at a time saves messages.
-            is_due = due and (2 * len(due) >= len(next_chunks) or due[0] == next_chunks[0])
-            if is_due:
+            if due and (2 * len(due) >= min(window, len(next_chunks)) or due[0] == next_chunks[0]):
                 self._send_request(address, due)
 
     def handle_missing_deltas(self, link: Link, message: MissingDeltas) -> None:

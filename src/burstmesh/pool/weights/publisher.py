@@ -19,8 +19,9 @@ from burstmesh.transfer.weight_coding import compute_digest, replace_and_encode
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 
-_QUEUE_COUNT = 3
-"""The threads that encode deltas. A chunk always has the same one, which orders its generations."""
+_QUEUE_COUNT = 8
+"""The threads that encode deltas. A chunk always has the same one, which orders its generations.
+Beside a busy event thread, each mostly waits for the GIL."""
 
 
 @dataclass(eq=False)
