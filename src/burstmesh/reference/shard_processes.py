@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.data.parallel import create_process_pool, defer_stop_signals
-from burstmesh.directory.memory_budget import estimate_task_bytes
+from burstmesh.directory.memory_budget import estimate_task_bytes, get_memory_limit_bytes
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk, GradientChunk
@@ -33,6 +33,8 @@ from burstmesh.worker.planner import plan_memory
 
 PROCESS_MEMORY_BYTES = 2 << 30
 """Each process's memory plan is made for this much, doubled until the model fits."""
+_MAX_MEMORY_SHARE = 0.75
+"""Fewer processes are started if they would exceed this share of the cgroup or machine."""
 
 _CONTEXT = multiprocessing.get_context("fork")
 
@@ -125,10 +127,12 @@ class ShardProcesses:
         plan = _plan_process_memory(run, engine)
         self.layout = engine.layout
         self._run = run
-        self._process_count = min(process_count, run.get_max_shard_count())
         # The sums of step 1 are about as large as the weights.
         shared_bytes = 2 * sum(get_weight_bytes(c, run.precision) for c in self.layout.chunks)
         process_bytes = estimate_task_bytes(engine, plan)
+        free_bytes = int(_MAX_MEMORY_SHARE * get_memory_limit_bytes()) - shared_bytes
+        fitting_count = max(1, free_bytes // process_bytes)
+        self._process_count = min(process_count, run.get_max_shard_count(), fitting_count)
         self.memory_bytes = shared_bytes + self._process_count * process_bytes
         self._runner = _TaskRunner(run, engine, plan)
 
