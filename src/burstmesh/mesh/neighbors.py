@@ -79,12 +79,12 @@ class Neighbors:
             sent_at=self._runtime.get_time(),
             tick_interval_s=self._tick_interval_s,
             round_trip_s=self.estimate_round_trip_s(majority),
-            relay_names={
-                name: neighbor.relay_name
-                for name, neighbor in self._neighbors.items()
-                if neighbor.relay_name
-            },
+            relay_names=self.get_relay_names(),
         )
+
+    def get_relay_names(self) -> dict[str, str]:
+        """See `LinkReport.relay_names`."""
+        return {name: n.relay_name for name, n in self._neighbors.items() if n.relay_name}
 
     def estimate_round_trip_s(self, member_count: int) -> float:
         """Return the round trip to the nearest `member_count` members, including this one."""

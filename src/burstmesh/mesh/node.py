@@ -291,11 +291,12 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         self.members.pin_members()
-        peers = self.get_peers()
+        peers = self._select_peers(heartbeat := self._build_heartbeat())
         self.decision.check_rejections(peers)
         self.completion.update_confirmation(peers)
         self.leadership.update_role(peers)
-        heartbeat = self._build_heartbeat()
+        if heartbeat.vote.ballot or self.consensus.ballot:  # Nothing has changed for a follower.
+            heartbeat = self._build_heartbeat()
         awaited_senders = {
             step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
             for step, plan in self.steps.get_plans().items()

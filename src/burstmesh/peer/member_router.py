@@ -9,7 +9,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.relay_client import RelayClient
 from burstmesh.net.transport import Transport
-from burstmesh.runtime import Identity, Link, LinkStatistics
+from burstmesh.runtime import Identity, Link
 
 MAX_BULK_STREAM_COUNT = 4
 TOTAL_BULK_STREAM_COUNT = 12
@@ -52,22 +52,21 @@ class MemberRouter:
         while True:
             await asyncio.sleep(self._node.ticker.interval_s)
             members = self._node.membership.pinned_members
-            links = {m.name: neighbors.get_link(m.name) for m in members}
-            statistics = {name: link.get_statistics() for name, link in links.items() if link}
-            direct_names = {name for name, item in statistics.items() if not item.relay_name}
+            routes = neighbors.get_relay_names()
+            direct_names = set(neighbors.list_names()).difference(routes)
             increment = not self._node.links.dialer.is_congested
             self._indirect_ticks = {
                 name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + increment
-                for name in links.keys() - {neighbors.name}
+                for name in {member.name for member in members} - {neighbors.name}
             }
             self._usable_names = direct_names.intersection(m.name for m in members if m.address)
             # A relay in use stays, since its circuits end with the registration.
-            self._relay_names = {item.relay_name for item in statistics.values() if item.relay_name}
+            self._relay_names = set(routes.values())
             for name, tick_count in self._indirect_ticks.items():
                 if tick_count >= REROUTE_TICK_COUNT / 2:
                     self._relay_names.update(self._select_relays(name))
             self._dial_second_routes()
-            self._detect_silent_relays(statistics)
+            self._detect_silent_relays(routes)
 
     def _select_relays(self, name: str) -> list[str]:
         """Both ends select the same ones, and none for a member that no other one reaches."""
@@ -102,18 +101,19 @@ class MemberRouter:
             ):
                 self._second_dials[name] = self.connect_member(member, is_relayed=True)
 
-    def _detect_silent_relays(self, statistics: dict[str, LinkStatistics]) -> None:
+    def _detect_silent_relays(self, routes: dict[str, str]) -> None:
         """Suspect a relay after half the members' timeout, so that its links move before that.
 
         Every link through a relay carries heartbeats, and so does the link to its own peer.
         """
         previous_bytes, self._received_bytes = self._received_bytes, Counter()
-        for name, item in statistics.items():
-            self._received_bytes[item.relay_name or name] += item.received_bytes
+        for name in {*routes, *routes.values()}:
+            if link := self._node.neighbors.get_link(name):
+                self._received_bytes[routes.get(name, name)] += link.get_statistics().received_bytes
         self._silent_ticks = {
             name: self._silent_ticks.get(name, 0) + 1
-            for name in {item.relay_name for item in statistics.values()}
-            if name and self._received_bytes[name] == previous_bytes[name]
+            for name in set(routes.values())
+            if self._received_bytes[name] == previous_bytes[name]
         }
         for name, tick_count in self._silent_ticks.items():
             if tick_count * self._node.ticker.interval_s >= self._node.neighbors.timeout_s / 2:

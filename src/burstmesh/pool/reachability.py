@@ -8,6 +8,7 @@ accepts no connections. Failed paths are dialled again for as long as they fail.
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from itertools import islice
 from typing import NamedTuple
 
 from burstmesh.pool.context import PoolContext, Worker
@@ -167,9 +168,9 @@ def choose_partners(
     for index, machine in enumerate(machines):
         if (count := _PARTNER_COUNT - len(known[machine])) > 0 and partners:
             start = indices.get(machine, index % len(partners))
-            ring = reversed(partners[start:] + partners[:start])
-            candidates = [p for p in ring if p != machine and p not in known[machine]]
-            added += [(machine, partner) for partner in candidates[:count]]
+            ring = (partners[start - offset] for offset in range(1, len(partners) + 1))
+            candidates = (p for p in ring if p != machine and p not in known[machine])
+            added += [(machine, partner) for partner in islice(candidates, count)]
     return added
 
 
