@@ -17,6 +17,9 @@ from burstmesh.pool.scheduling.estimates import Estimator
 
 _PARTNER_COUNT = 2
 """For each machine and direction. With one, a failure could not be attributed to either end."""
+_MAX_INCONCLUSIVE_RETRIES = 16
+"""Running at once. A probe is inconclusive if its ends lack CPU time, which a retry's handshake
+takes from the step."""
 
 
 class Pair(NamedTuple):
@@ -31,6 +34,7 @@ class _Path:
     """The latest conclusive probe."""
     due_at: float | None = 0.0
     """When to start the next probe."""
+    is_inconclusive: bool = False
 
     @property
     def has_failed(self) -> bool:
@@ -94,9 +98,17 @@ class Reachability:
             self._update_verdicts()
             self._extend_sample(*machines)
         now = self._context.get_time()
-        for pair, path in self._paths.items():
-            if not path.running and path.due_at is not None and path.due_at <= now:
+        retry_count = sum(p.is_inconclusive for p in self._paths.values() if p.running)
+        due_times = {
+            pair: path.due_at
+            for pair, path in self._paths.items()
+            if not path.running and path.due_at is not None and path.due_at <= now
+        }
+        for pair in sorted(due_times, key=due_times.__getitem__):
+            path = self._paths[pair]
+            if not path.is_inconclusive or retry_count < _MAX_INCONCLUSIVE_RETRIES:
                 self._start_probe(path, members[pair.source], members[pair.target])
+                retry_count += path.is_inconclusive and path.running is not None
 
     def _start_probe(self, path: _Path, sources: list[Worker], targets: list[Worker]) -> None:
         """Repeat a failed probe exactly, since a firewall may single out a port or a size."""
@@ -118,7 +130,8 @@ class Reachability:
         path.running, had_failed, was_known = None, path.has_failed, path.latest is not None
         retry_at = self._context.get_time() + RETRY_TIMEOUTS * self._probes.timeout_s
         path.due_at = None if result.probe.has_echo else retry_at
-        if not (result.probe.has_echo or result.has_failed):
+        path.is_inconclusive = not (result.probe.has_echo or result.has_failed)
+        if path.is_inconclusive:
             return
         path.latest = result
         if was_known and had_failed == path.has_failed:
