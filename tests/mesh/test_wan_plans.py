@@ -52,7 +52,8 @@ def test_a_peer_with_a_quarter_of_the_cpu_loses_chunks_first():
     mesh = create_mesh([Lab(peer_slowdown=slowdown) for slowdown in (20, 20, 20, 80)])
     mesh.run_steps(6)
     assert all(all(mesh.count_shards(step)) for step in mesh.plans)
-    assert len(mesh.plans[1].owners["p03"]) == 12 and len(mesh.plans[6].owners["p03"]) < 9
+    *other_counts, slow_count = (len(mesh.plans[6].owners[peer.name]) for peer in mesh.peers)
+    assert len(mesh.plans[1].owners["p03"]) == 12 and slow_count <= 9 < min(other_counts)
 
 
 def test_a_lab_that_cannot_keep_up_is_named_with_the_batch_that_it_needs():
