@@ -119,13 +119,14 @@ class WeightFetcher:
         for address, missing in zip(self._spec.sources, self._missing, strict=True):
             unreceived = filterfalse(self._forwarded.__contains__, missing)
             next_chunks = list(islice(unreceived, window))
-            if self._requests_all_deltas and not self.is_sequential:
-                next_chunks += takewhile(self._find_base, unreceived)
             due = [i for i in next_chunks if i not in self._requested and i not in self._decoding]
             if self._spec.awaits_bases:
                 due = [index for index in due if store.find_base(index)]
             # Refilling half of the window at a time saves messages.
-            if due and (2 * len(due) >= min(window, len(next_chunks)) or due[0] == next_chunks[0]):
+            if due and (2 * len(due) >= len(next_chunks) or due[0] == next_chunks[0]):
+                if self._requests_all_deltas and not self.is_sequential:
+                    pending = self._requested.keys() | self._decoding
+                    due += takewhile(self._find_base, filterfalse(pending.__contains__, unreceived))
                 self._send_request(address, due)
 
     def handle_missing_deltas(self, link: Link, message: MissingDeltas) -> None:
