@@ -47,6 +47,22 @@ aligns such mappings; that was luck, so readers align theirs.
 A successor that has mapped its chunks has no deltas, and sent whole chunks to a subtree whose relays then had none either. Now it declines, and the requester gets the delta from the peer.
 Simulated: 8 hosts, 30 chunks, 16 steps under standard faults, three seeds. Whole chunks fell from about 290, 260 and 70 to 33, 53 and 15, together with the separate caches. The peer's bytes rose by at most a tenth.
 
+## The latency of a version
+
+On 15 real hosts, a version took 7 to 13 s from the step's opening to the last host, where the peer's link needs 1.2 s. The peer's event thread was busy for 14.6 s of a 15.7 s step,
+and it sent 3 to 35 MB/s. With four labs, the time after encoding was 1 to 9 s, and longest while WAN traffic shared the peer's interface.
+
+| Suspected cause | Change |
+|---|---|
+| A root relay had 16 chunks requested for each round trip through that thread | A cache with the memory requests all deltas at once |
+| A relay forwarded a delta only after decoding it, so a throttled one delayed its whole stripe | It forwards on receipt |
+| Three encoder threads took 16 ms a chunk, for about 2 ms of work | Eight threads, whose waits for the GIL overlap |
+
+They were not measured apart. The first version of the unlimited request looked for all bases after every chunk: 1.1 CPU-seconds a step while one was missing, now 0.04.
+A throttled cache is still found only after 1.5 to 2 s.
+
+**Not worth changing.** Decoding takes 0.85 ms a chunk, of which Zstandard has 0.7; reusing its context gained nothing. A host's page faults cover 20 MiB a shard after step 2.
+
 ## 1.3B
 
 Three caches peaked at 1,137 MiB, and received one delta of 736 MiB a step. A worker's arena grew from 476 to about 1,290 MiB, so it recomputes a fifth of its forward pass instead of nearly all.

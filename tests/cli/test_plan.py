@@ -244,7 +244,9 @@ def test_hosts_overlap_two_steps_only_with_enough_memory(tmp_path):
     overlapping = get_prediction(path, *HOST_OPTIONS)
     needed_bytes = overlapping["host"]["memory_bytes"]
     assert get_prediction(path, *HOST_OPTIONS, f"--host-memory={needed_bytes}") == overlapping
-    serial = get_prediction(path, *HOST_OPTIONS, f"--host-memory={needed_bytes - 1}")
+    uncached = get_prediction(path, *HOST_OPTIONS, f"--host-memory={needed_bytes - 1}")["host"]
+    assert (uncached["aggregator_count"], uncached["cache_count"]) == (2, 0)
+    serial = get_prediction(path, *HOST_OPTIONS, f"--host-memory={uncached['memory_bytes'] - 1}")
     assert (overlapping["host"]["aggregator_count"], serial["host"]["aggregator_count"]) == (2, 1)
     assert serial["host"]["fastest_memory_bytes"] == needed_bytes
     assert serial["useful_core_share"] < 0.8 < overlapping["useful_core_share"] < 1
