@@ -170,9 +170,16 @@ def test_the_shards_of_a_total_that_is_lost_after_the_flush_join_the_same_gradie
     assert simulated.counters["total_lost"] == 1
 
 
+def test_attempts_whose_sums_exceed_their_memory_still_form_one_gradient():
+    simulated = create_pool(3, bits=22.0, profile={"cache_count": 1})
+    simulated.run_step()
+    assert any(attempt.was_blocked for attempt in simulated.pool.step.scheduler.attempts.values())
+    assert simulated.counters["group"] == 1
+
+
 def test_a_delay_of_all_hosts_costs_no_total_and_no_attempt():
     profile = {"workers_per_machine": 2, "core_count": 2, "has_host_aggregators": True}
-    simulated = SimulatedPool(24, workers=12, profile=profile)
+    simulated = SimulatedPool(36, workers=12, profile=profile, cap_bytes=2 * 10**9)
     simulated.start_step()
     simulated.wait_until(lambda: len(list_totals(simulated)) == 6)
     for index, machine in enumerate(simulated.launcher.machines):

@@ -115,7 +115,13 @@ class RoleBuilder:
             checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
         source = self._build_source(task, attempt)
         return AttemptSpec(
-            source, task.shards, task.is_audit, checkpoint, inputs, attempt.thread_count
+            source,
+            task.shards,
+            task.is_audit,
+            checkpoint,
+            inputs,
+            attempt.thread_count,
+            attempt.releases_sums,
         )
 
     def _build_node(self, node: Node, role: Role) -> NodeSpec:

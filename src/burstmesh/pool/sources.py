@@ -54,6 +54,7 @@ class Attempt(Role):
     """`worker`, and those of the earlier attempts whose boundary values it may have loaded."""
     report: AttemptReport | None = None
     thread_count: int = 1
+    was_blocked: bool = False
     cost_s: float = 0.0
     """The time that one thread with a typical CPU share would have needed so far."""
     busy_s: float = 0.0
@@ -61,6 +62,11 @@ class Attempt(Role):
     reported_at: float | None = None
     weight_wait_s: float = 0.0
     """The total time for which the attempt has waited for weights that it had requested."""
+
+    @property
+    def releases_sums(self) -> bool:
+        """An open total sends nothing, so the peer's acknowledgements would free no memory."""
+        return self.was_blocked and self.task.is_summed_by_aggregator
 
     @property
     def step(self) -> int:

@@ -180,6 +180,8 @@ class AttemptSpec(Record, frozen=True):
     """Present until the worker has reported the attempt."""
     thread_count: Annotated[int, msgspec.Meta(ge=0)] = 1
     """With 0, the attempt waits."""
+    releases_sums: bool = False
+    """It drops each sum that its node has received, without waiting for the peer."""
 
 
 class InputSpec(Record, frozen=True):
@@ -277,7 +279,7 @@ class SourceReport(Record, frozen=True):
     produced: ChunkSet
     streams: tuple[StreamReport, ...]
     released: ChunkSet = ChunkSet()
-    """The totals that a node has dropped because its parent had received them."""
+    """The sums that the source has dropped because its parent had received them."""
 
 
 class Report(Message, frozen=True, kw_only=True):

@@ -20,7 +20,8 @@ that each input has a live source. `pool.reduction.groups` regroups the others i
 A node that lacks memory releases the totals that its parent has received, and its reserve passes to
 its next chunk. If that parent is lost, the peer replaces the node too.
 
-An open node completes no chunk, so the peer closes it once it lacks memory.
+An open node completes no chunk, so the peer closes it once it lacks memory. It confirms each sum at
+once, which lets a blocked attempt release it.
 """
 
 import math
@@ -261,7 +262,7 @@ class Reducer:
         for message, _ in sums[:1]:
             node = self._nodes.get(message.node_id)
             if node and (source := node.inputs.get(message.input_id)):
-                self._request_from(node, source, is_credit_due=not source.pending)
+                self._request_from(node, source, is_credit_due=node.is_open or not source.pending)
 
     def handle_sum(self, link: Link, message: Sum, packed: Buffer) -> None:
         self.received_bytes += len(packed)
@@ -299,7 +300,7 @@ class Reducer:
         self._listener.handle_addend(message.input_id, gradient_index, message.shards)
         self._advance_chunk(node, gradient_index)
         if not self._defers_requests:
-            self._request_from(node, source, is_credit_due=not source.pending)
+            self._request_from(node, source, is_credit_due=node.is_open or not source.pending)
 
     def handle_close(self, link: Link) -> None:
         self._early_offers = {k: e for k, e in self._early_offers.items() if e[0] is not link}

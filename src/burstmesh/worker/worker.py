@@ -168,7 +168,7 @@ class WorkerStateMachine:
                 self.outbox.handle_batch_read(link, message)
             case messages.Credit():
                 self.outbox.handle_credit(link, message)
-                self._release_received_totals()
+                self._release_received_sums()
                 attempt = self.step.attempts.get(message.role_id)
                 if attempt and attempt.job.gradient_indices <= message.received:
                     self._reporting.schedule()  # The peer can give this worker its next task.
@@ -367,8 +367,11 @@ class WorkerStateMachine:
         self._arena_sum_count -= 1
         self._resumption.schedule()
 
-    def _release_received_totals(self) -> None:
+    def _release_received_sums(self) -> None:
         """The peer's acknowledgement takes about a report interval, which would limit the rate."""
+        for attempt in self._state.attempts if self._state else ():
+            if attempt.releases_sums:
+                self.outbox.release_received(attempt.source.role_id)
         for node in self._state.nodes if self._state and self._reducer.is_limited else ():
             if not node.is_only_copy:
                 node_id = node.source.role_id
@@ -377,7 +380,7 @@ class WorkerStateMachine:
     def _resume_work(self) -> None:
         """Let everything that waits for memory try again."""
         self._reducer.request_sums()
-        self._release_received_totals()
+        self._release_received_sums()
         self._run_due_canary()
         for role_id, attempt in self.step.attempts.items():
             if not attempt.is_started and attempt.is_ready and not self._arena_sum_count:

@@ -178,7 +178,11 @@ class ReductionGroups:
         self._groups = {node: group for node, group in self._groups.items() if group.tasks}
         for node in self._groups:
             if node.is_host_sum:
-                count = sum(len(t.indices) for t in node.list_tasks() if not (t.role or t.needed))
+                count = sum(
+                    len(t.indices)
+                    for t in node.list_tasks()
+                    if (t.role.releases_sums if t.role else not t.needed)
+                )
                 node.released_shard_count = max(node.released_shard_count, count)
 
     def _route_new_tasks(self, assignment: Assignment) -> None:

@@ -97,16 +97,20 @@ class TotalPolicy:
         assignment, now, estimator = totals[0].assignment, self._context.get_time(), self._estimator
         deadline = now + _MAX_OPEN_DURATIONS * estimator.median_task_duration_s
         deadline = self._deadlines.setdefault(assignment, deadline + estimator.timeout_s)
-        states = {task.role.state for total in totals for task in total.list_tasks() if task.role}
-        if states - {"finished"} or assignment not in self._computing_at:
+        attempts = [task.role for total in totals for task in total.list_tasks() if task.role]
+        is_blocked = any(
+            a.state == "blocked" and (a.reported_at or now) - a.advanced_at > estimator.timeout_s
+            for a in attempts
+        )
+        if any(a.state != "finished" for a in attempts) or assignment not in self._computing_at:
             self._computing_at[assignment] = now
         reports = (total.role.worker.report for total in totals if total.role)
         generation = self._step.generation
-        self._lacks_memory |= "blocked" in states or any(
+        self._lacks_memory |= is_blocked or any(
             report.has_full_total and report.generation == generation for report in reports
         )
         causes = {
-            "attempt_memory": "blocked" in states,
+            "attempt_memory": is_blocked,
             "memory": self._lacks_memory,
             "size": any(map(_has_max_size, totals)),
             "idle": now - self._computing_at[assignment] > estimator.timeout_s,

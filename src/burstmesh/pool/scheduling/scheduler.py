@@ -95,6 +95,7 @@ class Scheduler:
             if report.state == "waiting" and worker.report.requested_weights:
                 attempt.weight_wait_s += now - (attempt.reported_at or now)
             attempt.reported_at = now
+            attempt.was_blocked |= report.state == "blocked"
             if report.checkpoint_stage is not None:
                 attempt.task.confirm_checkpoint(report.checkpoint_stage)
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.
@@ -122,9 +123,9 @@ class Scheduler:
                 self._end_attempt(task, "attempt")
 
     def cancel_insufficient_attempts(self) -> None:
-        """End each attempt that skips chunks which have since been lost with a node."""
+        """End each attempt that lacks chunks which have since been lost with a node."""
         for task in self.iterate_tasks():
-            if task.role and task.needed & ~task.role.chunks:
+            if task.role and task.needed & ~task.role.coverage:
                 self._end_attempt(task, "attempt_cancelled")
 
     def list_idle(self) -> list[Worker]:
