@@ -2,6 +2,7 @@
 
 With a gradient delay, the weights of step k + 1 exist before step k commits (weight-versions.md). A pool holds one step's weights, but
 it can still compute k + 1 during the exchange, the optimizer and the vote of k. That hides everything except the pool's own last shard.
+task-queue.md describes how pools later came to hold two steps.
 
 ## Decisions
 

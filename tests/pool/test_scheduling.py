@@ -132,7 +132,8 @@ def test_the_remaining_time_includes_the_link_of_the_peer():
     duration_s = simulated.run_step()
     assert duration_s > 10 * SHARD_S
     start_step(simulated, 0.7 * duration_s)
-    assert simulated.pool.get_capacity().remaining_s == pytest.approx(0.3 * duration_s, rel=0.5)
+    remaining_s = simulated.pool.get_capacity().remaining_s
+    assert remaining_s == pytest.approx(simulated.finish_step() - 0.7 * duration_s, rel=0.5)
 
 
 def test_without_spares_a_straggler_is_replaced_by_a_launch():
