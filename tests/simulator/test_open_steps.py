@@ -166,6 +166,29 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it():
     lab.finish_run()
 
 
+@pytest.mark.parametrize("is_leader", [False, True])
+@pytest.mark.parametrize("fault", [None, "retraction", "bit_flip"])
+def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault):
+    lab = create_lab(is_leader=is_leader)
+    node, paused = lab.peer.node, pause_workers(lab.others[-1])
+    lab.wait_until(lambda: has_computed(lab.peer, lab.step + 1))
+    for process in paused:
+        process.resume()
+    lab.peer.process.slowdown = 1000
+    lab.wait_until(lambda: node.contribution.working_step == lab.step + 2)
+    lab.peer.process.slowdown = 1
+    work = node.contribution.open_steps[-1]
+    assert node.replica.is_evaluating and work.step_id is None
+    if fault == "retraction":
+        node.driver.retract_sums("a", [lab.step])
+    elif fault == "bit_flip":
+        node.replica.state.first_moment.view("u1")[3] ^= 1
+        lab.simulation.checker.record_memory_fault(lab.peer)
+    lab.finish_run()
+    assert node.replica.fault_count == (fault == "bit_flip")
+    assert bool(work.results.computed) == (work.step_id is not None) == (fault is None)
+
+
 @pytest.mark.parametrize("member_count", [1, 3])
 @pytest.mark.parametrize("version_index", [0, 1])
 def test_a_flipped_bit_in_either_version_is_a_fault(member_count, version_index):

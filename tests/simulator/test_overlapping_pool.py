@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from burstmesh.mesh.overlap import StepOverlap
+from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.engine import FakeModel, compute_gradients, read_shards
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -55,7 +56,9 @@ class OverlappingPool:
         pass
 
     def get_capacity(self):
-        return PoolCapacity(1, core_count=1, max_open_steps=self._max_open_steps)
+        """The leader's timeout for a stalled link grows with the step time that this predicts."""
+        throughput = Throughput(TICK_S * len(self._layout.gradient_chunks), 1 / TICK_S)
+        return PoolCapacity(1, None, 1, throughput, self._max_open_steps)
 
     def get_weights_digest(self, step_id):
         buffers = self._weights[step_id].values()

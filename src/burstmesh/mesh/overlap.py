@@ -13,6 +13,8 @@ from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.messages import PoolReport
 from burstmesh.mesh.step import MeshStep, OpenSteps
+from burstmesh.mesh.step_contribution import StepContribution
+from burstmesh.mesh.version_stream import VersionStream
 from burstmesh.training.partial import StepId
 from burstmesh.training.versions import WeightVersion
 
@@ -28,13 +30,16 @@ class StepOverlap:
         self._context, self._replica, self._catch_up = context, context.replica, context.catch_up
         self._steps, self._contribution = steps, contribution
         self._retract_step = retract_step
+        self._stream = VersionStream(context, steps, contribution)
 
     def update_pool(self, last_step: int, proposed_step: int) -> None:
         """Give the pool the steps with stored versions, up to `last_step`, that it should have now.
 
         It keeps the weights of a step that it holds, until its doubt is decided.
         """
-        if not (versions := self._replica.get_stored_versions()):
+        versions = self._replica.get_stored_versions()
+        self._stream.assign_step_id(versions, self._add_version_check)
+        if not versions:
             return
         open_steps, get_step = self._contribution.open_steps, self._steps.get_step
         held_ids = [
@@ -62,6 +67,8 @@ class StepOverlap:
             is_open = any(work.step_id == step_id for work in open_steps)
             if not is_open and self._replica.verify_scalars():
                 self._publish_version(step_id, versions[step_id])
+        if step_ids and step_ids[-1].step < last_step:
+            self._stream.open_step(step_ids[-1].step + 1, selected)
 
     def build_report(self) -> PoolReport:
         """Return the fields on the pool's progress."""
@@ -108,10 +115,6 @@ class StepOverlap:
             contribution.close_step(work, is_cancelled)
 
     def _publish_version(self, step_id: StepId, version: WeightVersion) -> None:
-        """`version` is checked after the pool has copied it, so no bit can flip in between.
-
-        That has its own queue, since a pass over the state can take many seconds.
-        """
         replica, contribution = self._replica, self._contribution
         pool_step_id, chunks = (
             replica.create_pool_step_id(step_id.step),
@@ -124,6 +127,15 @@ class StepOverlap:
         for chunk in chunks[1:]:
             contribution.publish_weights(pool_step_id, chunk.index, version.get_buffer(chunk))
         self._context.schedule_update()
+        self._add_version_check(work, version)
+
+    def _add_version_check(self, work: StepContribution, version: WeightVersion) -> None:
+        """`version` is checked after the pool has copied it, so no bit can flip in between.
+
+        That has its own queue, since a pass over the state can take many seconds.
+        """
+        replica, contribution, pool_step_id = self._replica, self._contribution, work.pool_step_id
+        chunks, step = replica.state.layout.chunks, pool_step_id.step
 
         def check_version() -> bool:
             return all(map(version.is_intact, chunks))
@@ -133,7 +145,7 @@ class StepOverlap:
                 checked.verify_weights = None
                 contribution.resume_work()
             elif checked:
-                replica.report_fault(f"the weights of step {step_id.step} have changed in memory")
+                replica.report_fault(f"the weights of step {step} have changed in memory")
 
         submit = self._context.runtime.submit
         work.verify_weights = partial(submit, "versions", check_version, finish_check)

@@ -15,17 +15,22 @@ from burstmesh.training.versions import WeightVersion
 def map_stored_versions(
     run: RunConfig, committed_step: int, queues: Sequence[Sequence[WeightVersion]]
 ) -> dict[StepId, WeightVersion]:
-    """`queues` has the versions of the committed state, and then those of a candidate state.
-
-    A pool replaces its workers for another model, so such a step awaits the previous gradient.
-    """
+    """`queues` has the versions of the committed state, and then those of a candidate state."""
     versions = {}
     for next_step, queue in enumerate(queues, committed_step + 1):
         for step, version in enumerate(queue, next_step):
-            has_same_model = run.get_settings(step).model == run.get_settings(next_step).model
-            if run.get_version_step(step) == step - 2 and has_same_model:
+            if can_use_stored_version(run, step, next_step):
                 versions[StepId(step, version.id, get_settings_id(run.amendments, step))] = version
     return versions
+
+
+def can_use_stored_version(run: RunConfig, step: int, next_step: int) -> bool:
+    """Return whether a pool can compute `step` from the state before `next_step`.
+
+    A pool replaces its workers for another model, so such a step awaits the previous gradient.
+    """
+    has_same_model = run.get_settings(step).model == run.get_settings(next_step).model
+    return run.get_version_step(step) == step - 2 and has_same_model
 
 
 def select_pool_steps(

@@ -1,6 +1,7 @@
 """Computes the record that a gradient gives, and the next step's weights, without any change."""
 
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from functools import partial
 
 from burstmesh.mesh.replication.verified_state import VerifiedState
@@ -8,6 +9,20 @@ from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.muon import EarlyDirections
 from burstmesh.training.transition import Transition
+from burstmesh.training.versions import WeightVersion
+
+
+@dataclass(eq=False)
+class PendingVersion:
+    """The stored weight version that an evaluation is computing, for the shards of `step`."""
+
+    step: int
+    buffers: list[Buffer] = field(default_factory=list)
+    """Of the chunks so far. Their inputs are not verified yet."""
+    on_buffer: Callable[[int, Buffer], None] = lambda *_: None
+    """Receives the index and the buffer of each further chunk."""
+    version: WeightVersion | None = None
+    """Set once the evaluation is verified."""
 
 
 class Evaluator:

@@ -6,7 +6,7 @@ and `install_snapshot`, to that of a durable record.
 
 The pool receives weights before their checksum is known, under an identifier that is never
 reused. The mesh names them by their checksum, so work on miscomputed weights joins no other sum.
-Stored versions have their ids from the start, and mesh/overlap.py publishes them.
+mesh/overlap.py publishes the stored versions, which the mesh names by their own hashes.
 """
 
 import logging
@@ -24,7 +24,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.errors import MiscomputationError, check_invariant
 from burstmesh.mesh import pipeline
 from burstmesh.mesh.replication.disk_queue import DiskQueue
-from burstmesh.mesh.replication.evaluation import Evaluator
+from burstmesh.mesh.replication.evaluation import Evaluator, PendingVersion
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT, VerifiedState
 from burstmesh.model.layout import LOSS_INDEX, Chunk
@@ -79,6 +79,7 @@ class _Candidate:
     started_at: float
     event_name: str
     publication: Publication | None
+    pending_version: PendingVersion | None = None
     transition: Transition | None = None
     record: StepRecord | None = None
     is_synced: bool = False
@@ -166,6 +167,12 @@ class Replica:
     def published_step(self) -> int:
         """The step of the master weights that the listener is receiving or has, or else 0."""
         return self._publication.pool_step_id.step if self._publication else 0
+
+    @property
+    def pending_version(self) -> PendingVersion | None:
+        """That of the evaluation in progress, once it has its first chunk."""
+        pending = self._candidate.pending_version if self._candidate else None
+        return pending if pending and pending.buffers and not pending.version else None
 
     def get_stored_versions(self) -> dict[StepId, WeightVersion]:
         """Return those of the committed state and of the evaluated gradient, oldest step first."""
@@ -427,10 +434,13 @@ class Replica:
         if not self.verify_scalars():
             return
         step = self.step
-        needs_weights &= not self.run.get_settings(step).optimizer.gradient_delay
+        has_delay = self.run.get_settings(step).optimizer.gradient_delay
+        needs_weights &= not has_delay
         publication = self._start_publication(step + 1, None) if needs_weights else None
         event_name = "repeated_optimizer" if is_repeat else "optimizer"
         candidate = _Candidate(digests, self._runtime.get_time(), event_name, publication)
+        if has_delay and pipeline.can_use_stored_version(self.run, step + 2, step + 1):
+            candidate.pending_version = PendingVersion(step + 2)
         self._candidate = candidate
         unverified_chunks = dict(self._chunks[step])
 
@@ -451,6 +461,11 @@ class Replica:
         def deliver_weights(chunk: Chunk, weights: Buffer) -> None:
             if publication and candidate is self._candidate:
                 self._deliver_weights(publication, chunk, weights)
+            if (pending := candidate.pending_version) and candidate is self._candidate:
+                pending.buffers.append(weights)
+                pending.on_buffer(chunk.index, weights)
+                if chunk.index == 0:
+                    self._listener.handle_replica_progress()
 
         finish_preview = partial(self._finish_preview, candidate)
         self._evaluator.evaluate_gradient(digests, deliver_weights, finish_preview)
@@ -465,6 +480,8 @@ class Replica:
         fingerprint, parent_hash = self._store.fingerprint, self.head.record_hash
         record = transition.build_record(fingerprint, parent_hash, candidate.digests)
         candidate.transition, candidate.record = transition, record
+        if candidate.pending_version:
+            candidate.pending_version.version = transition.versions[-1]
         if (publication := candidate.publication) and publication is self._publication:
             publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)

@@ -78,12 +78,16 @@ class VerifiedState:
         on_weights: Callable[[Chunk, Buffer], None],
         on_verified: Callable[[], None],
     ) -> None:
-        """`digests` holds the hashes of `transition.gradient`.
+        """`digests` holds the hashes of `transition.gradient`. `on_weights` gets its version.
 
         Hashing the inputs takes as long as the rest, so it is a second pass. Nothing that is
         computed from the weights may count before `on_verified`.
         """
         verify_chunk = self._create_verifier()
+
+        def preview_chunk(chunk: Chunk) -> Buffer:
+            weights = transition.preview_chunk(chunk)
+            return transition.versions[-1].get_buffer(chunk) if transition.versions else weights
 
         def verify_inputs(chunk: Chunk) -> None:
             verify_chunk(chunk)
@@ -96,7 +100,7 @@ class VerifiedState:
                 on_verified()
 
         self.compute_directions(transition.directions)
-        self._run_pass(transition.preview_chunk, on_weights)
+        self._run_pass(preview_chunk, on_weights)
         self._run_pass(verify_inputs, finish_chunk)
 
     def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
