@@ -69,7 +69,9 @@ Three caches peaked at 1,137 MiB, and received one delta of 736 MiB a step. A wo
 A shard took 106 CPU-seconds on the whole host, against 28.8 at 355M with 3.6 times fewer FLOPs.
 
 That run's workers were charged 1,408 MiB, but had 3,900 MiB resident. The check of each stage boundary hashed its stage a second time after the eviction, and so mapped it again.
-That check is gone for such workers, and each eviction now unmaps everything outside the window.
+That check is gone for such workers, and each eviction now unmaps everything outside the window. A second pair of runs, both with two shards a step and at a load of 70 to 145,
+took 91.5 against 28.3 CPU-seconds a shard: 1.1 times the FLOP/s a core. Workers peaked at 1,609 MiB, and the sums had the first run's digest. A faster engine would make
+the fixed costs of hashing and mapping weigh more; only AVX2 was measured.
 
 ## Pilots that die before they have the weights
 
