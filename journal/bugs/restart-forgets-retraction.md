@@ -3,7 +3,8 @@
 - **Found by** a tester (a model).
 - **Symptom.** One of two labs excluded a host during a cut, retracted three steps, and restarted. When the link returned, it voted for that host's sums.
 - **Cause.** Epochs are only in memory. For the same reason, the first accusation after a restart could name an epoch that the others already had.
-- **Fix.** A peer that starts with an exclusion or a suspicion retracts the three steps after its committed one. It adds a random number to their epochs,
+- **Fix.** A peer that starts with any recorded accusation retracts the three steps after its committed one. It adds a random number to their epochs,
   and does so again if a member's first heartbeat has a higher one. Storing the epochs would not cover an old disk whose evidence returns from another lab.
+- **First attempt.** It counted only current exclusions and suspicions, so a `readmit` before the restart lost the retraction again.
 - **Cost.** Those steps, if they are still open, are exchanged again without streaming, even for an old exclusion.
 - **Test.** `tests/simulator/test_retraction.py`.

@@ -168,8 +168,10 @@ def test_the_first_accusation_after_a_restart_retracts_the_sums_of_the_previous_
     lab.finish_run()
 
 
-@pytest.mark.parametrize("earlier_epoch", [0, 1, 1 << 50])
-def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch):
+@pytest.mark.parametrize(
+    ("earlier_epoch", "is_readmitted"), [(0, False), (1, False), (1 << 50, False), (0, True)]
+)
+def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch, is_readmitted):
     lab = FaultyLab(2, is_leader=False)
     step = lab.leader.node.steps.get_step(lab.step)
     step.request_epoch(earlier_epoch)
@@ -177,6 +179,8 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch)
     names = (lab.peer.name, lab.leader.name)
     lab.simulation.network.cuts["test"] = {names, names[::-1]}
     lab.accuse_host(is_verdict=True)
+    if is_readmitted:
+        lab.peer.pool.readmit_host(lab.worker.host.name)
     lab.wait_until(lambda: lab.peer.pool.manager.ledger.is_saved)
     lab.peer.stop()
     lab.peer.start()
@@ -184,7 +188,7 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch)
     assert step.epoch == earlier_epoch and step.is_complete
     lab.wait_until(lambda: step.epoch > earlier_epoch)
     disk.heal()
-    assert lab.finish_run() == [lab.worker.host.name]
+    assert lab.finish_run() == ([] if is_readmitted else [lab.worker.host.name])
 
 
 def test_a_proposed_step_commits_and_is_logged(caplog):

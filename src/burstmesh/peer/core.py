@@ -11,7 +11,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.peer.evidence_replica import EvidenceReplica
-from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
+from burstmesh.pool.evidence import EvidenceStorage
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
@@ -65,8 +65,8 @@ class PeerCore:
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
         EvidenceReplica(self.node, self.pool.manager, membership.own_member)
         # No member may have heard the previous process's retractions.
-        if hosts := self.pool.manager.ledger.evidence.list_new_hosts(HostEvidence()):
-            self.handle_pool_accusation(", ".join(sorted({host.name for host in hosts})), ())
+        if host_names := self.pool.manager.ledger.evidence.list_accused_names():
+            self.handle_pool_accusation(", ".join(host_names), ())
 
     def describe_wait(self) -> str:
         return describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")

@@ -104,6 +104,11 @@ class HostEvidence(
         hosts = [e.host for e in self.exclusions if e not in earlier.exclusions]
         return hosts + [s.host for s in self.suspicions if s not in earlier.suspicions]
 
+    def list_accused_names(self) -> list[str]:
+        """Include the hosts that have since been readmitted or confirmed."""
+        names = {host.name for host in self.list_new_hosts(HostEvidence())}
+        return sorted(names.union(name or "(unlisted)" for name in self.accusations.values()))
+
     def readmit_host(self, name: str | None) -> "HostEvidence":
         """Return the evidence without host `name`. None ends `is_incomplete`."""
         names = {e.host.name for e in self.exclusions} | {s.host.name for s in self.suspicions}
