@@ -17,5 +17,16 @@ again, and each retry estimated every running attempt. That is cubic: 500 simula
 
 A limit on the moves of one reconciliation would have been simpler, but delays the retries and keeps their total cost.
 
-Two costs are still products: `Placement.choose_worker` scans all servers for each reduction node, which matters for lone workers, and each audit
-at `audit_fraction = 1` scans all workers. The run with 800 real workers has not been repeated.
+## Nodes and audits
+
+Two costs remained products. `Placement.choose_worker` scanned all servers for each reduction node (5.3 of 28 profiled seconds at 1,000 lone workers), and uses a heap now.
+Each audit scanned all workers (14 of 27 at 300 workers). Their health is now read once a pass, and the search stops at the first eligible spare.
+
+| Workers, per host, `audit_fraction` | Longest reconciliation at 123f9b9 | Now | All of the step's |
+|---|---|---|---|
+| 300, 10, 1 | 13.3 | 0.10 | 22.1, now 2.3 |
+| 1,000, 10, 0 | Not run | 0.31 | 3.5 |
+| 1,000, 1, 0 | 30.1 | 0.83 | 51.7, now 12.2 |
+
+Each is one run, at a load of 40 to 70 on 32 cores. A reconciliation is still linear in the pool's size, and not in the events since the last one.
+They are batched so that they take about a fifth of the event thread. An incremental scheduler was not built.

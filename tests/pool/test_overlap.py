@@ -4,6 +4,7 @@ import pytest
 
 from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
+from tests.pool.test_links import LINK_MEGABITS_PER_S, slow_down_link
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
@@ -93,6 +94,14 @@ def test_both_steps_outlast_a_fault_of_either_aggregator(fault, step_index):
     simulated.apply_fault(simulated.get_worker(aggregator), fault)
     for step in steps:
         simulated.finish_step(6 * SHARD_S, step)
+
+
+def test_a_slow_link_is_found_while_two_steps_are_open():
+    simulated = create_pool(CORE_COUNT, workers=9, megabits_per_s=LINK_MEGABITS_PER_S)
+    slow_down_link(simulated, simulated.launcher.machines[0], 100)
+    started_at = simulated.world.time
+    assert simulated.run_overlapped_steps(3)[-1] - started_at < 8 * SHARD_S
+    assert simulated.counters["slow_link"]
 
 
 def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open():

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.pool.capacity import Throughput
+from burstmesh.pool.membership import Membership
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.engine import FakeModel, compute_gradients, read_shards
 from burstmesh.testbed.simulator.peer import SimulatedPeer
@@ -16,6 +17,7 @@ from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.partial import CheckedPartial
 from burstmesh.training.record import hash_bytes
+from tests.simulator.test_planted_bugs import wrap_method
 
 FAULT_NAMES = ("kill", "pause", "partition", "amendment", "bit_flip", "miscomputation", "fork")
 TICK_S = 0.05
@@ -92,12 +94,16 @@ class OverlappingPool:
             self._peer.node.driver.retract_sums("a", [step])
 
 
-def run_seed(monkeypatch, seed, peer_count):
-    scenario = create_scenario(seed, peer_count, FAULT_NAMES)
+def run_with_delay(scenario):
     optimizer = structs.replace(scenario.run.optimizer, gradient_delay=1)
     run = structs.replace(scenario.run, optimizer=optimizer)
-    monkeypatch.setattr(SimulatedPeer, "_start_pool", lambda peer: OverlappingPool(peer, scenario))
     return run_scenario(replace(scenario, run=run, varies_delay=True))
+
+
+def run_seed(monkeypatch, seed, peer_count):
+    scenario = create_scenario(seed, peer_count, FAULT_NAMES)
+    monkeypatch.setattr(SimulatedPeer, "_start_pool", lambda peer: OverlappingPool(peer, scenario))
+    return run_with_delay(scenario)
 
 
 @pytest.mark.parametrize("peer_count", [1, 3])
@@ -106,6 +112,25 @@ def test_promises_hold_while_pools_compute_two_steps(monkeypatch, peer_count):
     assert [outcome.failure for outcome in outcomes] == [None] * 4
     counters = sum((outcome.counters for outcome in outcomes), Counter())
     assert all(counters[name] for name in ("two_steps", "retraction", "amendments", "fault:kill"))
+
+
+@pytest.mark.parametrize("version_count", [1, 2])
+def test_promises_hold_with_real_serial_and_overlapping_pools(monkeypatch, version_count):
+    def assign_workers(original, membership, steps):
+        step_counts.add(sum(bool(step.scheduler.running) for step in steps))
+        original(membership, steps)
+
+    step_counts, counters = set(), Counter()
+    wrap_method(monkeypatch, Membership, "assign_workers", assign_workers)
+    hosts = {"workers_per_machine": 4, "has_host_aggregators": True, "aggregator_count": 0}
+    for seed in range(3):
+        scenario = create_scenario(seed, 3, FAULT_NAMES)
+        profile = replace(scenario.worker_profile, version_counts=(version_count,), **hosts)
+        outcome = run_with_delay(replace(scenario, worker_profile=profile))
+        assert outcome.failure is None
+        counters += outcome.counters
+    assert max(step_counts) == version_count
+    assert counters["amendments"] and counters["fault:kill"]
 
 
 def test_simulator_finds_weights_that_replace_those_of_an_open_step(monkeypatch):

@@ -93,6 +93,9 @@ class PoolContext:
         self._time += self.timer_interval_s if was_paused else elapsed_s
         return self._time
 
+    def overlaps_next_step(self, step: int) -> bool:
+        return len(self.open_generations) > 1 or self.run.get_version_step(step + 1) < step
+
     def create_id(self) -> int:
         return next(self._ids)
 

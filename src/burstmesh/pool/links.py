@@ -25,6 +25,8 @@ _PROBE_DIVISOR = 64
 _INITIAL_WINDOW_BYTES = 14_600
 """TCP's congestion window after an idle period (RFC 6928). It doubles in each round trip."""
 _MAX_BACKOFF_EXPONENT = 7
+_OVERLAP_FACTOR = 4
+"""A verdict takes this much longer if the echoes share the peer's link with the labs' exchange."""
 _BUSY_FACTOR = 4
 """In payloads of an echo: a link that has carried more than two echoes in a round was not idle."""
 
@@ -287,6 +289,8 @@ class LinkMonitor:
         link.measured_s += probe.elapsed_s
         reference_s = 2 * probe.spec.byte_count / reference_rate
         required_s = max(probe.spec.timeout_s, CONTROL_FACTOR * reference_s)
+        if self._context.overlaps_next_step(self._context.step_id.step):
+            required_s *= _OVERLAP_FACTOR
         if not link.is_confirmed and link.measured_s >= required_s:
             history = self._histories[probe.prober.memory_domain]
             history.verdict_count += 1

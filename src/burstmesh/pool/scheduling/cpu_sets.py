@@ -26,9 +26,7 @@ def get_task_limits(context: PoolContext, step: int) -> TaskLimits:
     plan, token_bytes = context.plan, 4 * (context.model.context_length + 2)
     limit = max(1, min(plan.max_shards, MAX_TOKEN_BYTES // token_bytes))
     preferred = min(limit, plan.max_shards_without_recomputation or limit)
-    has_next_step = (
-        len(context.open_generations) > 1 or context.run.get_version_step(step + 1) < step
-    )
+    has_next_step = context.overlaps_next_step(step)
     return TaskLimits(preferred, min(limit, preferred + (not has_next_step)), has_next_step)
 
 
