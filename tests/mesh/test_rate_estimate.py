@@ -14,6 +14,13 @@ def add_ticks(link_rate, tick_count, bytes_per_s, is_saturated):
     return link_rate.report.bytes_per_s
 
 
+def test_slow_samples_do_not_hide_a_rate_that_the_link_has_recently_sustained():
+    link_rate = LinkRate()
+    assert add_ticks(link_rate, 20, RATE, False) is None
+    assert add_ticks(link_rate, 100, RATE / 3, True) == pytest.approx(RATE)
+    assert add_ticks(link_rate, 900, RATE / 3, True) == pytest.approx(RATE / 3)
+
+
 @pytest.fixture
 def link_rate():
     link_rate = LinkRate()

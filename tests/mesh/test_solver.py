@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from burstmesh.mesh.messages import Capacity, Heartbeat, PoolReport
+from burstmesh.mesh.messages import Capacity, Heartbeat, PoolReport, RateReport, SpeedReport
 from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
 from burstmesh.mesh.planning.solver import find_lagging_labs, interleave_chunks, solve_step
 from burstmesh.mesh.planning.step_model import Division, StepModel, estimate_step_s
@@ -141,6 +141,12 @@ def test_noise_in_the_rates_of_equal_links_drops_no_lab(noise, max_ratio):
     labs = create_labs(*[200] * 16)
     assert len(division.shard_counts) == 16
     assert estimate_step_s(labs, create_workload(labs), division) < max_ratio * solve_labs(labs)[1]
+
+
+def test_equal_labs_own_equal_shares_if_only_one_has_had_a_full_link():
+    rates = [RateReport(None, 150e6)] * 3 + [RateReport(100e6, 140e6)]
+    speeds = [SpeedReport(r, r, total_bytes_per_s=200e6, is_probed=True) for r in rates]
+    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4)
 
 
 def test_a_measured_slow_link_among_unmeasured_ones_owns_no_chunks():

@@ -6,14 +6,14 @@ from statistics import median_high, median_low
 
 from burstmesh.mesh.messages import Heartbeat, RateReport, SpeedReport
 from burstmesh.mesh.planning.estimate import estimate_overruns, estimate_pools
-from burstmesh.mesh.planning.rate_estimate import NOISE_RATIO
+from burstmesh.mesh.planning.rate_estimate import REFUTATION_RATIO
 from burstmesh.mesh.planning.step_model import Labs, Workload
 
 SUM_GRADIENTS = 1.2
 WEIGHT_GRADIENTS = 0.55
 """The sizes of a pool's sum and of the weights' delta, in finished gradients."""
-FASTER_LINK_RATIO = 1.35
-"""A link counts as faster than the median only from this factor, since an error costs more."""
+LINK_NOISE_RATIO = 1.4
+"""Links within this factor count as equal, since a small error would move many chunks."""
 CPU_NOISE_RATIO = 1.5
 """Peers' CPU times within this factor count as equal."""
 MIN_DELAY_S = 0.1
@@ -41,7 +41,7 @@ def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: flo
     )
     for name in (name for name, speed in speeds.items() if not speed.merge_s_per_byte):
         merge_costs[name] *= updates_s[name] / median_low(updates_s.values())
-    traffic_costs = _estimate_costs({n: _get_traffic_cost(s) for n, s in speeds.items()}, 0.0)
+    traffic_costs = _estimate_traffic_costs(speeds)
     median_lan = median_high(speed.lan_bytes_per_s or math.inf for speed in speeds.values())
     return {
         name: pools[name]._replace(
@@ -65,16 +65,25 @@ def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -
         return dict.fromkeys(reports, math.inf)
     unmeasured_names = reports.keys() - rates.keys()
     fastest_rate = max([*rates.values(), *(reports[n].peak_bytes_per_s for n in unmeasured_names)])
+    if fastest_rate < REFUTATION_RATIO * max(rates.values()):  # A peak includes bursts.
+        fastest_rate = max(rates.values())
     median_rate = median_high(rates.get(name, fastest_rate) for name in reports)
     rates |= dict.fromkeys(unmeasured_names & probed_names, fastest_rate)
-    rates = {n: r for n, r in rates.items() if not 1 < r / median_rate < FASTER_LINK_RATIO}
     return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
 
 
-def _get_traffic_cost(speed: SpeedReport) -> float:
-    """The peak of a peer whose links were never full shows only the demand."""
-    was_full = speed.uplink.bytes_per_s or speed.downlink.bytes_per_s
-    return 1 / speed.total_bytes_per_s if was_full and speed.total_bytes_per_s else 0.0
+def _estimate_traffic_costs(speeds: Mapping[str, SpeedReport]) -> dict[str, float]:
+    """The peak of a peer whose links were never full shows only the demand.
+
+    A peer whose peak is about that of the others has their cost, whether or not that is known.
+    """
+    costs = {n: 1 / (speed.total_bytes_per_s or math.inf) for n, speed in speeds.items()}
+    max_usual_cost = CPU_NOISE_RATIO * median_low(costs.values())
+    for name, speed in speeds.items():
+        costs[name] *= bool(speed.uplink.bytes_per_s or speed.downlink.bytes_per_s)
+    median_cost = median_low(costs.values())
+    costs = {n: c if c > max_usual_cost else min(c, median_cost) for n, c in costs.items()}
+    return _estimate_costs(costs, 0.0)
 
 
 def _estimate_costs(costs: Mapping[str, float | None], min_cost: float) -> dict[str, float]:
@@ -83,5 +92,5 @@ def _estimate_costs(costs: Mapping[str, float | None], min_cost: float) -> dict[
     return {name: _remove_noise(known.get(name), median_cost, CPU_NOISE_RATIO) for name in costs}
 
 
-def _remove_noise(value: float | None, median: float, ratio: float = NOISE_RATIO) -> float:
+def _remove_noise(value: float | None, median: float, ratio: float = LINK_NOISE_RATIO) -> float:
     return median if value is None or median / ratio < value < median * ratio else value

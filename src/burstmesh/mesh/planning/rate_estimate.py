@@ -18,6 +18,10 @@ NOISE_RATIO = 1.15
 """Rates within this factor count as equal."""
 REFUTATION_RATIO = 2.0
 """A rate above this multiple of the estimate replaces it at once."""
+SUSTAINED_BLOCKS = 3
+SUSTAINED_MEMORY_S = 180.0
+MAX_CONTENTION_RATIO = 4.0
+"""Slow start, and contention with the pool's traffic, lower a sample by up to this factor."""
 STEP_SAMPLE_COUNT = 5
 
 
@@ -36,8 +40,33 @@ class _Block:
         return rate
 
 
+class _SustainedRate:
+    """The highest median of `SUSTAINED_BLOCKS` consecutive blocks within `SUSTAINED_MEMORY_S`."""
+
+    def __init__(self) -> None:
+        self._time_s = 0.0
+        self._blocks = deque([0.0] * SUSTAINED_BLOCKS, maxlen=SUSTAINED_BLOCKS)
+        self._maxima: deque[tuple[float, float]] = deque()
+        """The time and rate of each median that no later one has reached."""
+
+    def add_tick(self, elapsed_s: float, block_rate: float | None) -> float:
+        self._time_s += elapsed_s
+        if block_rate:
+            self._blocks.append(block_rate)
+            rate = median(self._blocks)
+            while self._maxima and self._maxima[-1][1] <= rate:
+                self._maxima.pop()
+            self._maxima.append((self._time_s, rate))
+        while self._maxima and self._maxima[0][0] < self._time_s - SUSTAINED_MEMORY_S:
+            self._maxima.popleft()
+        return self._maxima[0][1] if self._maxima else 0.0
+
+
 class LinkRate:
-    """The median of the latest rates at saturation. Any other rate only raises it."""
+    """The median of the latest rates at saturation. Any other rate only raises it.
+
+    A higher rate that the link has recently sustained replaces it, unless the link has failed.
+    """
 
     def __init__(self) -> None:
         self.report = RateReport()
@@ -46,9 +75,11 @@ class LinkRate:
         self._probe_samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._ticks: deque[tuple[float, int]] = deque(maxlen=WINDOW_TICKS)
         self._block, self._saturated_block = _Block(), _Block()
+        self._sustained = _SustainedRate()
 
     def add_tick(self, elapsed_s: float, byte_count: int, is_saturated: bool) -> None:
         estimate, rate = self.report.bytes_per_s, self._block.add_tick(elapsed_s, byte_count)
+        sustained_rate = self._sustained.add_tick(elapsed_s, rate)
         if rate and estimate and rate > REFUTATION_RATIO * estimate:
             self._samples.extend([rate] * SAMPLE_COUNT)
             self._probe_samples.clear()
@@ -62,6 +93,8 @@ class LinkRate:
         self._ticks.append((elapsed_s, byte_count))
         window_s, window_bytes = map(sum, zip(*self._ticks, strict=True))
         estimate = median_high(self._samples) if len(self._samples) >= self._min_count else None
+        if estimate and NOISE_RATIO < sustained_rate / estimate < MAX_CONTENTION_RATIO:
+            estimate = sustained_rate
         self.report = RateReport(
             estimate,
             max(self.report.peak_bytes_per_s, window_bytes / max(window_s, BLOCK_S / 2)),
