@@ -45,7 +45,8 @@ def test_bursts_of_acknowledgements_do_not_raise_the_estimate(link_rate):
 def test_only_a_lasting_backlog_lowers_the_estimate(link_rate):
     assert add_ticks(link_rate, 500, 0.6 * RATE, False) == pytest.approx(RATE)
     assert add_ticks(link_rate, 15, 0.6 * RATE, True) == pytest.approx(RATE)
-    assert add_ticks(link_rate, 15, 0.6 * RATE, True) == pytest.approx(0.6 * RATE)
+    assert add_ticks(link_rate, 900, 0.6 * RATE, True) == pytest.approx(0.6 * RATE)
+    assert add_ticks(link_rate, 30, 0.1 * RATE, True) == pytest.approx(0.1 * RATE)
 
 
 @pytest.mark.parametrize("ratio", [1.5, 5])

@@ -6,13 +6,14 @@ from statistics import median_high, median_low
 
 from burstmesh.mesh.messages import Heartbeat, RateReport, SpeedReport
 from burstmesh.mesh.planning.estimate import estimate_overruns, estimate_pools
-from burstmesh.mesh.planning.rate_estimate import REFUTATION_RATIO
 from burstmesh.mesh.planning.step_model import Labs, Workload
 
 SUM_GRADIENTS = 1.2
 WEIGHT_GRADIENTS = 0.55
 """The sizes of a pool's sum and of the weights' delta, in finished gradients."""
-LINK_NOISE_RATIO = 1.4
+BURST_RATIO = 3.0
+"""An unmeasured link is faster than the measured ones only if its peak has this multiple."""
+LINK_NOISE_RATIO = 1.5
 """Links within this factor count as equal, since a small error would move many chunks."""
 CPU_NOISE_RATIO = 1.5
 """Peers' CPU times within this factor count as equal."""
@@ -59,14 +60,14 @@ def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: flo
 
 
 def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -> dict[str, float]:
-    """A link that its probe could not fill counts as the fastest, and a new one as the median."""
+    """An unmeasured link counts as the median, unless it has clearly outrun its probe."""
     rates = {name: report.bytes_per_s for name, report in reports.items() if report.bytes_per_s}
     if not rates:
         return dict.fromkeys(reports, math.inf)
     unmeasured_names = reports.keys() - rates.keys()
     fastest_rate = max([*rates.values(), *(reports[n].peak_bytes_per_s for n in unmeasured_names)])
-    if fastest_rate < REFUTATION_RATIO * max(rates.values()):  # A peak includes bursts.
-        fastest_rate = max(rates.values())
+    if fastest_rate < BURST_RATIO * max(rates.values()):
+        fastest_rate = median_high(rates.values())
     median_rate = median_high(rates.get(name, fastest_rate) for name in reports)
     rates |= dict.fromkeys(unmeasured_names & probed_names, fastest_rate)
     return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
