@@ -57,3 +57,19 @@ def test_no_step_on_slower_links_takes_much_longer_than_its_transfers():
     durations_s, transfer_s = mesh.run_steps(12)[6:], 1.5 * GRADIENT_S / labs[0].link_share
     assert mean(durations_s) < transfer_s and max(durations_s) < 1.25 * transfer_s
     assert all(mesh.count_shards())
+
+
+def test_an_owner_receives_no_later_sum_while_a_step_waits_for_its_pool(transfer_counts):
+    labs = [Lab(), Lab(), Lab()]
+    mesh = ModelMesh(labs, 384, noise=0.0, has_shared_links=True, gradient_delay=1)
+    mesh.run_steps(1)
+    labs[2].transfer_s = 1000
+
+    def list_recipients():
+        return {name for _, name, (_, step_id, _) in transfer_counts if step_id.step == 3}
+
+    assert mesh.world.run_until(list_recipients, 60)
+    mesh.world.run_until(lambda: False, 4)
+    assert mesh.step == 1 and list_recipients() == {"p00", "p01"}
+    labs[2].transfer_s = Lab.transfer_s
+    mesh.run_steps(2)

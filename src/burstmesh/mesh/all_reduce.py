@@ -83,6 +83,7 @@ class AllReduce:
         holds: StepHolds,
         merge_timer: MergeTimer,
         has_backlog: Callable[[str], bool],
+        is_collecting_earlier_sum: Callable[[str], bool],
         on_finished: Callable[["AllReduce", int, Buffer], None],
         on_corruption: Callable[[], None],
         on_weights_mismatch: Callable[[str], None],
@@ -108,6 +109,7 @@ class AllReduce:
         self._is_closed = False
         self._merge_timer = merge_timer
         self._has_backlog = has_backlog
+        self._is_collecting_earlier_sum = is_collecting_earlier_sum
         self._first_weights: tuple[str, bytes] | None = None
         """The sender and the weights digest of the first sum that this peer received as owner."""
         self._owners: dict[str, ChunkSet] = {}
@@ -373,7 +375,7 @@ class AllReduce:
         receipt = self._receipts.get(name)
         needed_mask = ~receipt.finished.mask if receipt else -1
         confirmed = dict(receipt.pool_sums) if receipt else {}
-        for shards in self._planned:
+        for shards in () if self._is_collecting_earlier_sum(name) else self._planned:
             confirmed_mask = confirmed[shards].mask if shards in confirmed else 0
             due_mask = self._own_masks[shards] & owned_mask & needed_mask & ~confirmed_mask
             for index in self._take_unsent(name, shards, due_mask):

@@ -18,6 +18,7 @@ from burstmesh.mesh.member_tracker import MemberTracker
 from burstmesh.mesh.messages import FinishedChunk, Heartbeat, Plan, PoolSum
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.mesh.pipeline import get_min_committed_step
+from burstmesh.mesh.planning.delivery import is_assignment_finished
 from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.planning.speed_meter import SpeedMeter
 from burstmesh.mesh.replication.recomputation import Recomputation
@@ -359,10 +360,22 @@ class StepDriver:
             step.holds,
             self.speed.merge_timer,
             self.speed.has_backlog,
+            partial(self._is_collecting_sum, step.number - 1),
             self._add_chunk,
             partial(self._replica.report_fault, CHANGED_CHUNK_FAULT),
             partial(self.retract_step, step),
         )
+
+    def _is_collecting_sum(self, number: int, name: str) -> bool:
+        """Return whether step `number` waits for the pool of reachable member `name`.
+
+        That pool's sum shares the member's interface, where later steps' sums would delay it.
+        """
+        step, heartbeat = self.steps.find_step(number), self._neighbors.reachable[name]
+        if not (step and step.plan) or step.is_complete:
+            return False
+        awaited = (a for a in step.plan.assignments if a.name == name and not a.is_probe)
+        return not all(is_assignment_finished(a, number, heartbeat) for a in awaited)
 
     def _add_chunk(self, all_reduce: AllReduce, gradient_index: int, packed: Buffer) -> None:
         step_id, digests = all_reduce.step_id, all_reduce.digests
