@@ -55,6 +55,22 @@ Pools hold two steps here. One seed; the first row has steps 5 to 20, and the ot
 At 0.25 a step takes 18.9 s, which is the limit too. **Wrong guess:** that the deferral caused the 1.5 s above the limit. It was the record that a lagging peer fetched
 in every step, which has the size of four chunks in this model, and of a twentieth of one at 355M. Without priorities, as in the FIFO model, steps commit in pairs.
 
+On four real labs at 1 Gbit/s, the next step's sums then filled an owner's interface while its own pool still delivered the oldest step. That sum ended
+12 to 34 s after its last attempt. So only such an owner's later sums are deferred, until its pool has finished.
+
+### Real processes on a quiet Zen 3
+
+Three alternating runs at commit e5ce46ec, with Muon in both arms: `wan_local --quick --warmup-steps 3 --steps 8 --context-length 512 --core-speed 0.6`.
+
+| Mean step, s | Synchronous | Delay | The limit with the delay |
+|---|---|---|---|
+| `equal-200`, 16 sequences | 4.48, 4.88, 4.41 | 3.37, 3.49, 3.50 | The WAN needs 2.6 s |
+| `equal-1000`, 8 sequences | 2.45, 2.40, 2.42 | 2.56, 2.55, 2.56 | The throttled peer: the optimizer pass, and a pool's sum that takes 1.4 s longer beside it |
+| `examples/demo.toml`, three local peers, AdamW | 0.136, 0.124, 0.126 | 0.122, 0.121, 0.127 | Attempts take 0.08 to 0.1 s |
+| `box` (median, AdamW) | 6.75, 6.35, 6.01 | 7.12, 5.76, 5.72 | The workers' CPU time is 95% of the last two |
+
+In the second row the event thread mostly waits for locks, probably for the GIL of a throttled thread. Whether real slow cores do that is unknown.
+
 With two open steps, a lab that had finished step k counted as idle although it computed k + 1. It repeated a slower lab's shards in 3 to 5 of 20 steps at 1 Gbit/s, and now in none.
 
 ## The model check

@@ -96,7 +96,8 @@ The simulator's seed 1031 found an older fault: with two open steps, the receipt
 |---|---|---|
 | A single fast lab stayed at 200 of 1,000 | While all labs exchange data, each of its flows has a third of a slow link, so no passive sample can tell it from the others | Every lab gets one probe of its own, but only while the links are idle anyway, or after 10 minutes |
 | A restarted lab with new workers made one step take 49 s instead of 24 | The leader restored its throughput as soon as it had cores | It waits for the pool's `has_weights`. Until then the lab gets a share that nobody awaits |
-| Equal links of 200 measured 164 to 246 in `wan-local`, and got 14 to 20 of 65 chunks | An owner's bytes grow slowly with its share, so a small difference in rates moves many chunks | A link counts as faster only from 1.35 times the median |
+| Equal links of 200 measured 164 to 246 in `wan-local`, and got 14 to 20 of 65 chunks | An owner's bytes grow slowly with its share, so a small difference in rates moves many chunks | Links within 1.5 times the median count as equal. So a link that is really a third slower sets the pace |
+| Four equal real labs at 125 MB/s owned 0 to 578 of 778 chunks | The first probe gave no estimate. Later samples read 32 to 80 MB/s beside the pools' traffic, while a lab without any counted as the fastest. Only labs with an estimate were charged for their total traffic | An estimate is at least the best 3 s of 3 minutes. An unmeasured link counts as the median, and equal peaks have equal costs |
 | LANs of 1,000 measured 761 to 768 beside a WAN of 200, and down to 292 on slow peers | The WAN shares the interface. A busy peer only lowers a sample | Members' bytes count too, and the highest of five steps replaces the median |
 | A lab that began a step late, after a slow optimizer pass, had its shards repeated as it finished them | Its time ran from the first lab's start | It runs from the lab's own start |
 

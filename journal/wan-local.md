@@ -53,7 +53,7 @@ ticks, which then sees a burst of acknowledgements. The real optimizer times gav
   CPU time has 4.2 times its share. Step 1 and a restart are therefore too slow.
 - A lab has 6 shards, not 128, so one more shard is 17% and the slowest attempt is less late. There are 65 chunks, not 778.
 - A peer hears 15 workers, not 215. Its event thread still needed 1.4 attempts' time a step on a core like the hosts', against 8.5 / 5.6 = 1.5 at 16 labs.
-- It assumes Zen 5. On Zen 3 an attempt took 7 s, and steps took 12 s at either link rate.
+- The table is for Zen 5. Elsewhere the scale follows a measured attempt, but the speed of a peer's core must be given.
 
 ## Rooflines, and the result
 
@@ -73,3 +73,17 @@ since those runs ended in a call of `plan` with a newer option. What remains, by
 2. **A true loss spike** in step 8 makes every lab hold its sums and start its verifier. That step took 8.3 to 9.4 s at 1,000 Mbit/s, and 123f9b9's took 6.3 to 7.0.
    Without it the ratio would be 1.15. The step stays in the figures.
 3. **A peer's CPU time** rose from 1.0 to 1.8 s a step, with the canary and the verifier. Its event thread's only fell from 0.56 to 0.46, although it has lost the TLS.
+
+## On a quiet Zen 3
+
+`--quick --steps 8 --context-length 512 --attempt-seconds 1.3 --core-speed 0.6`, seeds 1 to 3, alternating, with both link rates at once. Other tenants
+disturbed the first pair. All checksums are equal.
+
+| Mbit/s | Mean step of 123f9b9, s | Of 44a696bc | Ratio |
+|---|---|---|---|
+| 1,000 | 2.87, 2.52, 2.72 | 2.46, 2.19, 2.13 | 1.16, 1.15, 1.27 |
+| 200 | 7.58, 4.45, 4.75 | 3.48, 3.43, 4.01 | 2.17, 1.30, 1.18 |
+
+**Wrong guess:** that a quiet machine would raise both ratios. Much of the earlier 1.64 came from the old planner's faults, which need load: it dropped labs only in the disturbed run.
+At 200 Mbit/s the 31 MB alone take 2.3 s, so 1.7 would leave 0.4 s for the weights and the forward pass. At 1,000 the gradient is complete 0.1 s after the last pool.
+A peer needs 1.4 to 1.6 CPU-seconds a step instead of 1.0 to 1.2, and its event thread 0.24 to 0.29 instead of 0.36 to 0.54.
