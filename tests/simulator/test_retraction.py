@@ -179,9 +179,12 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch,
     names = (lab.peer.name, lab.leader.name)
     lab.simulation.network.cuts["test"] = {names, names[::-1]}
     lab.accuse_host(is_verdict=True)
+    lab.wait_until(lambda: lab.peer.pool.manager.ledger.is_saved)
     if is_readmitted:
         lab.peer.pool.readmit_host(lab.worker.host.name)
-    lab.wait_until(lambda: lab.peer.pool.manager.ledger.is_saved)
+        finished_writes = []
+        lab.peer.node.disk.submit(lambda: None, lambda: finished_writes.append(True))
+        lab.wait_until(lambda: finished_writes)
     lab.peer.stop()
     lab.peer.start()
     del lab.simulation.network.cuts["test"]
