@@ -109,11 +109,10 @@ def create_deep_stages(model):
     (tmp_path / "kills").mkdir()
     run_path = write_custom_run(tmp_path, monkeypatch, source, steps=2)
     run_path.write_text(run_path.read_text().replace("create_stages", "create_deep_stages"))
-    monkeypatch.setattr(pilots, "WORKER_MEMORY", "900MiB")
     run = load_run_config(run_path)
     plan = plan_memory(run, create_engine(run), 900 << 20)
     assert plan.keeps_weights and not plan.smaller_plan.smaller_plan.keeps_weights
-    with pilots.run_external_pool(run_path) as pool:
+    with pilots.run_external_pool(run_path, worker_memory="900MiB") as pool:
         pool.start_pilot("worker")
         pool.wait_for_steps(2)
     assert (pool.peer.directory / "peer.log").read_text().count("a smaller memory plan") == 2

@@ -230,8 +230,7 @@ def test_workers_get_the_declared_environment_and_not_their_pilots(tmp_path, mon
     source += "assert 'BURSTMESH_HOST' not in [*os.environ] and not os.getenv('BURSTMESH_HOST')\n"
     run_path = write_custom_run(tmp_path, monkeypatch, source, {"environment": ["WIDTH=a=8"]})
     monkeypatch.setenv("WIDTH", "4")
-    monkeypatch.setattr(pilots, "WORKER_MEMORY", "1GiB")
-    with pilots.run_external_pool(run_path) as pool:
+    with pilots.run_external_pool(run_path, worker_memory="1GiB") as pool:
         with monkeypatch.context() as pilot_patch:
             pilot_patch.setenv("LIMIT", "30")
             pilot_patch.setenv("WIDTH", "4")

@@ -25,8 +25,8 @@ def activate(hidden):
 @requires_cgroups
 def test_host_that_negates_its_gradients_after_its_start_changes_no_step(tmp_path, monkeypatch):
     run_path = write_custom_run(tmp_path, monkeypatch, SOURCE, steps=8)
-    monkeypatch.setattr(pilots, "WORKER_MEMORY", "1GiB")
-    with pilots.run_external_pool(run_path, pool_config=PoolConfig(audit_fraction=1.0)) as pool:
+    config = PoolConfig(audit_fraction=1.0)
+    with pilots.run_external_pool(run_path, pool_config=config, worker_memory="1GiB") as pool:
         pool.start_pilot("worker")
         wait_until((tmp_path / "negated").exists)
         pool.start_pilot("worker")
