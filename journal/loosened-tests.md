@@ -115,3 +115,6 @@ A model that had written none of them compared the test changes of the 25 commit
 | The noise test allows a repeat in step 5 | Accepted: only if a lab takes twice as long as all others, for which another test requires a repeat |
 | A threaded worker reports only after it has computed | As strict: both tests require at least one report, with helpers |
 | A coded chunk of step 1 is spared; pauses before approvals; the delay from step 3; more steps before a cut link; no random job stalls where ballots must be stable | As strict: each establishes a state that the test had reached by chance, and keeps its assertions |
+| A peer with a quarter of the CPU may own 9 of 48 chunks instead of 8, but fewer than every other | Still looser. Six of eight seeds had always given 9 |
+| A relaunched aggregator has 65 s instead of 5 to become ready | Still looser: its successor can fetch more chunks meanwhile |
+| A pool's remaining time is compared with the rest of the same step, instead of 0.3 of the previous one | As strict: the tolerance is the same |
