@@ -50,6 +50,7 @@ The last three have no measurement of their own on real hosts.
 - The outlier reference was copied when an assignment began, so the second step after a start had none, and committed an outlier. It is now read at the first total,
   and that waits for the older step's norms.
 - A disputed sample of a closed step got no second repetition while the other step was open.
+- A change of the model dropped the sample only through the steps that the pool still had. The verifier repeated it with the new model, and convicted a healthy host.
 - A worker's CPU share was corrected by the contention at its report, after its neighbors had ended. The pool's rate was 10% too low after a crowded last round.
 
 ## Open

@@ -3,9 +3,14 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.config.run import Amendment, ModelChange
+from burstmesh.testbed.simulator.workers import SimulatedLauncher
 from burstmesh.training.fixed_point import GradientRangeError
+from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
 def create_sampling_pool(verifier_slowdown, get_bits=lambda _: 12):
@@ -75,3 +80,20 @@ def test_samples_find_a_fault_of_the_peers_machine_and_exclude_no_healthy_host()
             simulated.run_unchecked_step()
     assert set(simulated.get_excluded_hosts()) <= {peer_machine.name}
     assert simulated.failures or simulated.get_excluded_hosts()
+
+
+def test_a_pending_sample_is_not_repeated_with_an_amended_model(monkeypatch):
+    def create_peer_compute(original, launcher, run):
+        compute = original(launcher, run)
+        return compute._replace(prepare_model=lambda *_: (simulated.scaled_model.plan, None))
+
+    wrap_method(monkeypatch, SimulatedLauncher, "create_peer_compute", create_peer_compute)
+    simulated = SimulatedPool(2, workers=2, audit_fraction=0.9)
+    simulated.set_verifier_launch_delay(3 * SHARD_S)
+    amendment = Amendment(from_step=2, model=ModelChange(rope_theta=5e5))
+    simulated.pool.set_run(replace(simulated.scaled_model.run, amendments=(amendment,)))
+    simulated.run_step()
+    assert simulated.pool.get_status().counters["verifier_launch"]
+    simulated.pool.cancel(simulated.start_step().step_id, simulated.shards)
+    simulated.advance_time(50 * SHARD_S)
+    assert simulated.counters["model_change"] and not simulated.counters["verification"]

@@ -344,7 +344,7 @@ class Pool:
 
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()
-        self.step.auditor.drop_sample()
+        self._audits.drop_sample()
         self._listener.handle_pool_fault(description)
 
     def _register_worker(
@@ -433,8 +433,7 @@ class Pool:
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)
-        for step in self.steps:
-            step.auditor.drop_sample()
+        self._audits.drop_sample()
         self._verifier.replace_model()
         self.estimator.forget_costs()
         self._canary.replace_function(compute_canary)

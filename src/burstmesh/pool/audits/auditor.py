@@ -46,6 +46,10 @@ class AuditState:
     sample_auditor: "Auditor | None" = None
     """That of the sample's step until that closes, and then that of an open one."""
 
+    def drop_sample(self) -> None:
+        if self.sample_auditor:
+            self.sample_auditor.drop_sample()
+
     def update_verifier(self, auditors: Iterable["Auditor"]) -> None:
         """Give it the first audit that one of `auditors` requires, or else the sample."""
         required = next((a.awaited_audit for a in auditors if a.awaited_audit), None)
