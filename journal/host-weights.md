@@ -40,7 +40,10 @@ restarts in place joins the other step. With one step, that restart could only w
 | 2 MiB, by MADV_COLLAPSE | 0.005, 0.006, 0.004 | 2.8, 1.8, 0.6 | 0.05, 0.08, 0.16 |
 
 The runs alternated. The hosts' total CPU time differed by less than its noise. MADV_POPULATE_READ gained nothing. The first trial suggested that the kernel
-aligns such mappings; that was luck, so readers align theirs.
+aligns such mappings; that was luck, so readers had to align theirs.
+
+**Huge pages were removed again**; commit 6525bfbf has them. On two of 60 real hosts, workers peaked at up to 1,992 MiB resident under a cap of 1,907 after their cache was replaced.
+The stripes of a version were then interleaved in two segments, and each chunk of 1 MiB mapped a page of 2 MiB. A test of that layout reproduces the excess. With small pages it is at most 64 KiB a chunk.
 
 ## Relays without deltas
 
@@ -58,7 +61,9 @@ and it sent 3 to 35 MB/s. With four labs, the time after encoding was 1 to 9 s, 
 | A relay forwarded a delta only after decoding it, so a throttled one delayed its whole stripe | It forwards on receipt |
 | Three encoder threads took 16 ms a chunk, for about 2 ms of work | Eight threads, whose waits for the GIL overlap |
 
-They were not measured apart. The first version of the unlimited request looked for all bases after every chunk: 1.1 CPU-seconds a step while one was missing, now 0.04.
+With four labs, the median host then had a version 1.2 to 2.8 s after its encoding in synchronous steps at 1 Gbit/s, and up to 6.6 s in overlapped ones at 200 Mbit/s.
+Neither run has a counterpart before the changes. Weights have no priority over WAN traffic.
+The changes were not measured apart. The first version of the unlimited request looked for all bases after every chunk: 1.1 CPU-seconds a step while one was missing, now 0.04.
 A throttled cache is still found only after 1.5 to 2 s.
 
 **Not worth changing.** Decoding takes 0.85 ms a chunk, of which Zstandard has 0.7; reusing its context gained nothing. A host's page faults cover 20 MiB a shard after step 2.

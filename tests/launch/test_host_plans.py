@@ -1,7 +1,9 @@
 """Pilots with two weight versions or weight caches. Every step is compared with the reference."""
 
+import contextlib
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -55,6 +57,10 @@ def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, keeps_we
         pilot, killed_pids = pool.start_pilot("worker", "--workers", 2), set()
         for id_prefix in ("cache-0", "aggregator"):
             kill_process(pool, pilot, id_prefix, 2, killed_pids)
+        for pid in pilot.list_ready_pids():
+            with contextlib.suppress(OSError, IndexError):  # The process has exited.
+                peak_kib = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
+                assert int(peak_kib) <= cap_mib << 10
         counts = count_faults(pilot.read_events("exit"))
         assert (counts.out_of_memory, counts.errors) == (0, 0)
         assert not pool.get_status().suspect_hosts

@@ -4,6 +4,7 @@ import gc
 import mmap
 import re
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -17,7 +18,7 @@ from tests.support.runs import create_run
 
 @pytest.fixture
 def create_store(tmp_path):
-    layout = get_layout(create_run(tmp_path, model={"width": 512}))
+    layout = get_layout(create_run(tmp_path, model={"width": 512, "layers": 4}))
     return lambda: WeightStore(layout, "mixed", LinuxSharedMemory(), 0)
 
 
@@ -105,6 +106,21 @@ def test_a_reader_that_alternates_has_one_generation_resident(create_store):
     for owner in owners * 2:
         assert is_intact(map_generation(reader, owner, (3 - owner.generation,)))
         assert measure_mapped_bytes(owners) == pytest.approx(sum(reader.sizes), rel=0.02)
+
+
+def test_a_reader_of_two_interleaved_segments_has_about_one_copy_resident(create_store):
+    """A cache and its successor each have some stripes. A fault maps up to 64 KiB around it."""
+    owners, reader = [create_store(), create_store()], create_store()
+    for owner in owners:
+        owner.segments.allocate_own(SimpleNamespace(submit=lambda _, job, on_done: on_done(job())))
+        write_generation(owner, 1)
+    reader.start_generation(1)
+    for index in range(len(reader.sizes)):
+        segment = reader.segments.open_segment(owners[index % 2].get_kept_location())
+        assert reader.segments.acquire_segment(segment, 1)
+        reader.add_chunk(index, owners[0].digests[index], segment)
+    assert is_intact(reader)
+    assert measure_mapped_bytes(owners) <= sum(size + (68 << 10) for size in reader.sizes)
 
 
 def test_an_eviction_also_unmaps_chunks_that_were_read_after_theirs(create_store):

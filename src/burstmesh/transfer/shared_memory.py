@@ -21,15 +21,10 @@ from typing import Literal, Protocol, TypeAlias
 
 from burstmesh.memory import allocate_buffer, create_shared_file
 from burstmesh.runtime import Buffer
-from burstmesh.transfer.huge_pages import (
-    HUGE_PAGE_BYTES,
-    advise_kernel,
-    allocate_huge_pages,
-    map_aligned,
-)
 from burstmesh.transfer.messages import Host
 
 HOST_VARIABLE = "BURSTMESH_HOST"
+_MADV_POPULATE_WRITE = 23
 
 
 LockKind: TypeAlias = Literal["shared", "exclusive"]
@@ -85,8 +80,8 @@ class SharedMemory(Protocol):
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         """Remove the range from this process's resident set. Its content stays."""
 
-    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
-        """`start` is a multiple of their size. Call this off the event thread."""
+    def allocate_range(self, segment: Segment, start: int, stop: int) -> None:
+        """Take the range's page faults now, if the kernel can. Its content stays."""
 
     def clear_segment(self, segment: Segment) -> None:
         """Free the pages of a segment that this process has created. Readers then find zeros."""
@@ -133,15 +128,13 @@ class LinuxSharedMemory:
             return None  # The cap would count this mapping in addition to the process's own.
         try:
             with _open_location(location) as descriptor:
-                if os.fstat(descriptor).st_size < byte_count:
-                    return None
-                memory = map_aligned(descriptor, byte_count)
+                memory = mmap.mmap(descriptor, byte_count, prot=mmap.PROT_READ)
                 descriptor = os.dup(descriptor)
         except (OSError, ValueError):
             return None
-        weakref.finalize(memory.obj, os.close, descriptor)
+        weakref.finalize(memory, os.close, descriptor)
         own_location = f"{os.getpid()} {descriptor} {get_segment_name(location)}"
-        return Segment(own_location, memory)
+        return Segment(own_location, memoryview(memory))
 
     def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
         """A mapping of every sender's segment would count against the reader's cap."""
@@ -161,18 +154,22 @@ class LinuxSharedMemory:
         _apply_lock(segment, fcntl.LOCK_UN)
 
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
-        advise_kernel(segment.memory[start - start % mmap.PAGESIZE : stop], mmap.MADV_DONTNEED)
+        _advise_kernel(segment, mmap.MADV_DONTNEED, start, stop)
 
-    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
-        byte_count = (min(stop, len(segment.memory)) - start) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
-        if byte_count and segment.location and not self._has_address_limit:
-            with contextlib.suppress(OSError):
-                allocate_huge_pages(get_descriptor(segment.location), byte_count, start)
+    def allocate_range(self, segment: Segment, start: int, stop: int) -> None:
+        with contextlib.suppress(OSError):  # It needs Linux 5.14.
+            _advise_kernel(segment, _MADV_POPULATE_WRITE, start, stop)
 
     def clear_segment(self, segment: Segment) -> None:
         if isinstance(memory := segment.memory.obj, mmap.mmap):
             with contextlib.suppress(OSError):  # Sandboxes may lack MADV_REMOVE.
                 memory.madvise(mmap.MADV_REMOVE)
+
+
+def _advise_kernel(segment: Segment, advice: int, start: int, stop: int) -> None:
+    if isinstance(memory := segment.memory.obj, mmap.mmap):
+        start -= start % mmap.PAGESIZE
+        memory.madvise(advice, start, stop - start)
 
 
 def _apply_lock(segment: Segment, operation: int) -> bool:

@@ -149,8 +149,6 @@ class WeightFetcher:
         def decode_chunk() -> bool:
             if not isinstance(holder, Segment):
                 return compute_digest(payload) == message.digest
-            if self._is_aggregator:
-                segments.prepare_chunk(index)
             output = segments.view_chunk(holder, index)
             if not message.is_delta:
                 output[:] = payload

@@ -23,8 +23,6 @@ from burstmesh.transfer.shared_memory import Segment, SharedMemory, get_segment_
 _ALIGNMENT = 64
 _ENTRY_BYTES = 8
 _NO_GENERATION = 0
-_REGION_BYTES = 16 << 20
-"""The unit in which huge pages are requested."""
 ALL_CHUNKS = Stripe(0, 1)
 
 
@@ -47,7 +45,6 @@ class WeightSegments:
         self._foreign: dict[str, Segment] = {}
         """By name. A segment outlasts its owner as long as some process has it open."""
         self._locked: set[Segment] = set()
-        self._prepared_regions: set[int] = set()
 
     @property
     def has_own_pages(self) -> bool:
@@ -74,20 +71,11 @@ class WeightSegments:
                 self._memory.release_lock(own)
         return own
 
-    def prepare_chunk(self, chunk_index: int) -> None:
-        """Call this off the event thread, before writing a chunk that others will map."""
-        assert self.own
-        start, stop = self._get_range(self.own, chunk_index)
-        for offset in range(start - start % _REGION_BYTES, stop, _REGION_BYTES):
-            if offset not in self._prepared_regions:
-                self._prepared_regions.add(offset)
-                self._memory.request_huge_pages(self.own, offset, offset + _REGION_BYTES)
-
     def allocate_own(self, runtime: Runtime, chunk_index: int = 0) -> None:
         """Take the own segment's page faults in the background, before the first weights arrive."""
-        self._get_own()
+        own = self._get_own()
         if chunk_index < len(self._sizes):
-            job = partial(self.prepare_chunk, chunk_index)
+            job = partial(self._memory.allocate_range, own, *self._get_range(own, chunk_index))
             runtime.submit("weights", job, lambda _: self.allocate_own(runtime, chunk_index + 1))
 
     def mark_chunk(self, chunk_index: int, is_written: bool) -> None:
@@ -160,7 +148,7 @@ class WeightSegments:
         """Free the own segment's pages if the peer has closed its generation."""
         if self.own and self.has_own_pages and self._is_own_closed(open_generations):
             self._memory.clear_segment(self.own)
-            self.own_generation, self._prepared_regions = _NO_GENERATION, set()
+            self.own_generation = _NO_GENERATION
 
     def _get_own(self) -> Segment:
         if not self.own:

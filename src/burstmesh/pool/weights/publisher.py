@@ -162,7 +162,6 @@ class WeightPublisher:
             if base is not None:
                 delta = retain_buffer(replace_and_encode(_view_bytes(base).copy().data, buffer))
             if output is not None:
-                slot.store.segments.prepare_chunk(index)
                 _copy_buffer(output, buffer)
             return digest, delta
 

@@ -86,7 +86,7 @@ class SimulatedMemory:
     def unmap_range(self, segment: Segment, start: int, stop: int) -> None:
         pass
 
-    def request_huge_pages(self, segment: Segment, start: int, stop: int) -> None:
+    def allocate_range(self, segment: Segment, start: int, stop: int) -> None:
         pass
 
     def clear_segment(self, segment: Segment) -> None:
