@@ -80,6 +80,9 @@ Earlier steps took 1.4 to 3.8 s; the negative figures follow slow ones. The sile
 21 s step with a killed peer then took 32.6 s instead of 30.0 s, for a reason that was not found, and such steps are the target. No relay of E or F died with a hold, so they show
 no gain from it. The commit "Expire a dead lab's hold without a second timeout" has it, and the next one removes it.
 
+Early expiry is back, since holds.md found that reason. One run at commit 1bbc5cd2, on 8 shared cores with steps of 1.3 to 1.7 s, then lost 2.1, 4.1, 1.2 and 3.1 steps.
+The links alone took 1.4 to 2.6 s to return. In the second kill the hold expired at once, but three chunks on one direct link then took 2 s more, for an unknown reason.
+
 ## Members that relay as the only owners
 
 An owner behind a relay costs that relay's link twice what owning the chunk would. With 4 relays among 16 labs, each should move 5.5 gradients in each
