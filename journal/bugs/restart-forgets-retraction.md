@@ -6,5 +6,6 @@
 - **Fix.** A peer that starts with any recorded accusation retracts the three steps after its committed one. It adds a random number to their epochs,
   and does so again if a member's first heartbeat has a higher one. Storing the epochs would not cover an old disk whose evidence returns from another lab.
 - **First attempt.** It counted only current exclusions and suspicions, so a `readmit` before the restart lost the retraction again.
+- **An old or empty disk** names the wrong steps, so the four after the committed step of each member's first heartbeat are retracted too.
 - **Cost.** Those steps, if they are still open, are exchanged again without streaming, even for an old exclusion.
 - **Test.** `tests/simulator/test_retraction.py`.

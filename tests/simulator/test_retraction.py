@@ -168,10 +168,13 @@ def test_the_first_accusation_after_a_restart_retracts_the_sums_of_the_previous_
     lab.finish_run()
 
 
+@pytest.mark.parametrize("loses_data", [False, True])
 @pytest.mark.parametrize(
     ("earlier_epoch", "is_readmitted"), [(0, False), (1, False), (1 << 50, False), (0, True)]
 )
-def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch, is_readmitted):
+def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(
+    earlier_epoch, is_readmitted, loses_data
+):
     lab = FaultyLab(2, is_leader=False)
     step = lab.leader.node.steps.get_step(lab.step)
     step.request_epoch(earlier_epoch)
@@ -186,6 +189,9 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(earlier_epoch,
         lab.peer.node.disk.submit(lambda: None, lambda: finished_writes.append(True))
         lab.wait_until(lambda: finished_writes)
     lab.peer.stop()
+    if loses_data:
+        lab.simulation.checker.record_disk_damage(lab.peer)
+        lab.peer.disk.replace_contents({})
     lab.peer.start()
     del lab.simulation.network.cuts["test"]
     assert step.epoch == earlier_epoch and step.is_complete

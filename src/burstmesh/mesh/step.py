@@ -157,6 +157,8 @@ class OpenSteps:
         self._steps: dict[int, MeshStep] = {}
         self._inherited_steps = {committed_step + n for n in (1, 2, 3) if is_restarted}
         """The steps whose sums may have a term of any host."""
+        self._taken_steps: set[int] = set()
+        self._heard_names: set[str] = set()
 
     def __iter__(self) -> Iterator[MeshStep]:
         return iter(list(self._steps.values()))
@@ -193,14 +195,20 @@ class OpenSteps:
                 step.discard_sums()
 
     def take_inherited_steps(self) -> list[MeshStep]:
-        """Return the open steps that may have sums of the previous process, on the first call."""
-        numbers, self._inherited_steps = self._inherited_steps, set()
+        """Return the open steps that may have sums of the previous process, each only once."""
+        numbers, self._inherited_steps = self._inherited_steps - self._taken_steps, set()
+        self._taken_steps |= numbers
         return self.list_steps(numbers)
 
     def list_steps(self, numbers: Collection[int]) -> list[MeshStep]:
         return [self.get_step(n) for n in sorted(numbers) if n > self._committed_step]
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
+        """The disk may be old or empty, so each member's first heartbeat adds inherited steps."""
+        if sender not in self._heard_names:
+            self._heard_names.add(sender)
+            if heartbeat.committed_step or any(r.plan_version for r in heartbeat.steps.values()):
+                self._inherited_steps |= {heartbeat.committed_step + n for n in (1, 2, 3, 4)}
         for number, report in heartbeat.steps.items():
             if report.epoch and number > self._committed_step:
                 self.get_step(number)

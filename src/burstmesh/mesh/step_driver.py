@@ -53,6 +53,7 @@ class StepDriver:
         self._replica = replica = context.replica
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
+        self._accused_names = ""
         log, membership = context.store.log, context.membership
 
         self.run = replica.state.run
@@ -198,6 +199,8 @@ class StepDriver:
 
         previous_conditions = list_conditions()
         self.steps.handle_heartbeat(sender, heartbeat)
+        if self._accused_names:
+            self.retract_sums(self._accused_names, ())
         if list_conditions() != previous_conditions:
             self.decide_step()
 
@@ -233,6 +236,7 @@ class StepDriver:
 
     def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
         """`delivered_steps` are those to which the hosts have contributed in this process."""
+        self._accused_names = host_names
         inherited = self.steps.take_inherited_steps()
         for step in dict.fromkeys(inherited + self.steps.list_steps(delivered_steps)):
             self.retract_step(step, f"host {host_names} is in doubt")
