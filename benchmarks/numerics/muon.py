@@ -3,6 +3,7 @@
     python -m benchmarks.numerics.muon [--model gpt2-355m] [--gather-s 0 5] [--clipped]
 
 The chunks arrive evenly during `--gather-s`. `latency_s` is from the last one to the record.
+`weights_s` is until the first and the last chunk of the next weights.
 `max_lag_ms` is the event thread's longest delay.
 """
 
@@ -51,14 +52,17 @@ async def time_step(verified, packed_chunks, gather_s):
         if use.index == (indices := layout.chunk_gradient_indices[use.chunk.index])[-1]:
             evaluator.measure_chunk(use.chunk, tuple(digests[index] for index in indices))
     previewed, applied = (asyncio.get_running_loop().create_future() for _ in range(2))
-    start_time = time.perf_counter()
-    evaluator.evaluate_gradient(digests, lambda *_: None, previewed.set_result)
+    start_time, weight_times = time.perf_counter(), []
+    evaluator.evaluate_gradient(
+        digests, lambda *_: weight_times.append(time.perf_counter()), previewed.set_result
+    )
     verified.apply_transition(await previewed, lambda: applied.set_result(None))
     latency_s = time.perf_counter() - start_time
     await applied
     lag_task.cancel()
     return {
         "latency_s": round(latency_s, 2),
+        "weights_s": [round(weight_times[index] - start_time, 2) for index in (0, -1)],
         "apply_s": round(time.perf_counter() - start_time - latency_s, 2),
         "cpu_s": round(time.process_time() - start_cpu_s, 2),
         "max_lag_ms": round(1000 * max(lags_s)),

@@ -181,6 +181,34 @@ def test_peer_repeats_only_the_early_directions_whose_inputs_change(
     assert all(state.hash_chunk(chunk) == expected.hash_chunk(chunk) for chunk in layout.chunks)
 
 
+def test_peer_computes_no_early_direction_after_a_clipped_step(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
+    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
+    layout, random, calls = get_layout(run), np.random.default_rng(0), []
+    gradient = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
+    late_use = layout.gradient_chunks[-1]
+    gradient[-1] = pack(np.full(late_use.size, 1 << 30))
+    digests = tuple(map(hash_bytes, gradient))
+    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
+
+    async def run_steps(runtime):
+        verified = VerifiedState(runtime, create_initial_state(run, layout), pytest.fail)
+        for _ in range(2):
+            calls.clear()
+            evaluator = Evaluator(verified, dict(zip(digests, gradient, strict=True)))
+            for chunk, indices in zip(layout.chunks, layout.chunk_gradient_indices, strict=True):
+                if late_use.index not in indices:
+                    evaluator.measure_chunk(chunk, tuple(digests[index] for index in indices))
+            await asyncio.sleep(0.2)
+            result = asyncio.get_running_loop().create_future()
+            evaluator.evaluate_gradient(digests, lambda *_: None, result.set_result)
+            assert (transition := await result).update.gradient_scale < 1
+            verified.apply_transition(transition, lambda: None)
+
+    run_process(run_steps)
+    assert len(calls) == 14
+
+
 def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
     amendments = [
         {"from_step": 2, "optimizer": {"gradient_delay": 1}, "batch": {"sequences": 29}},
