@@ -202,7 +202,8 @@ def test_peer_computes_no_early_direction_after_a_clipped_step(tmp_path, monkeyp
             await asyncio.sleep(0.2)
             result = asyncio.get_running_loop().create_future()
             evaluator.evaluate_gradient(digests, lambda *_: None, result.set_result)
-            assert (transition := await result).update.gradient_scale < 1
+            transition = await result
+            assert transition.update.gradient_scale < 1
             verified.apply_transition(transition, lambda: None)
 
     run_process(run_steps)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import secrets
+import sys
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -120,6 +121,8 @@ MESH_PROTOCOL_VERSION = 5
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 POLL_INTERVAL_S = 1.0
+GIL_SWITCH_INTERVAL_S = 0.0005
+"""After each kernel call, a job thread waits up to this long for the GIL (journal/muon.md)."""
 
 logger = logging.getLogger(__name__)
 
@@ -544,6 +547,7 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
     if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
         return None
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     with lock_peer_directory(peer_directory), contextlib.ExitStack() as resources:
         load_upgrades(peer_directory).check_version(get_version())
         peer = Peer(peer_directory, options, resources)
