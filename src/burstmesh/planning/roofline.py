@@ -41,6 +41,7 @@ from burstmesh.training.orthogonalization import count_orthogonalization_flops
 from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.reducer import MAX_OPEN_SHARE
+from burstmesh.worker.cache_plans import plan_reducer
 
 UPDATE_S_PER_VALUE = 3e-9
 """The peer's optimizer pass."""
@@ -305,7 +306,8 @@ def _count_groups(
     """Return how many gradients a host sends in a step: one a round, or one a running total."""
     total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
     total_shards = time.host_shard_count * total_rounds / time.round_count
-    capacity_bytes = memory_plan.convert_for_aggregator().get_sum_capacity(has_all_weights=True)
+    convert_plan = plan_reducer if setup.cache_count else MemoryPlan.convert_for_aggregator
+    capacity_bytes = convert_plan(memory_plan).get_sum_capacity(has_all_weights=True)
     fits = estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
     worker_plan = setup.adapt_plan(run, layout, memory_plan)
     has_totals = setup.aggregator_count and fits and worker_plan.max_shards_without_recomputation
