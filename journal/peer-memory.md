@@ -1,1 +1,52 @@
 # A peer's memory budget
+
+A 1.3B peer took 21.8 GB at 123f9b9, and the target is 16 GB. Muon and the delay raise the need. A 355M peer must stay within 12 GB.
+
+| GB, as `plan` estimates them for three peers | 350M | 1.3B |
+|---|---|---|
+| Weights and moments | 3.0 | 10.9 |
+| Three weight versions | 2.1 | 7.9 |
+| Muon's directions | 0.6 | 2.4 |
+| Deltas and the audit's copy | 1.1 | 4.0 |
+| Sums and gradients of two steps | 1.5 | 5.6 |
+| Workspaces and the verifier | 1.3 | 1.9 |
+| Removed: the publisher's two segments | 1.4 | 5.2 |
+| Removed: a version's copy on its way into tmpfs | 0.7 | 2.6 |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read and write each tensor with `pread` and `pwrite` | Not built. It reports I/O errors, but every holder of a buffer would need a second code path |
+| **One allocator that maps unlinked files beyond the budget** | Chosen. Callers keep their arrays, the bits cannot change, and a kill leaves nothing |
+| The state in named files on disk, so that a killed peer replays nothing | Not built. Estimated for a step at 1.3B: 14 GB of writes and 53 of reads, against 8 and 20 with the state in memory |
+| Divide the budget in advance, by the estimate | Not built. Step 1's gradient has 2.9 GB and step 2's 2.0, where the estimate has 0.9. The allocator measures the heap instead |
+| Free a 64 MB file only with its last buffer | Temporaries and gradients share files, which would pin an estimated 14 GB. Each freed buffer punches a hole |
+| Reuse a freed version's mapping | Kept for memory: a 77M peer has at most 2,000 page faults a step from step 4 on, against 73,000 in step 2. Dropped for files, whose old pages would be read again |
+
+A cgroup alone would evict the mapped pages. A thread also unmaps them, so that `--peer-memory` bounds the resident set without one.
+
+The tmpfs cache now supplies the allocator's memory. Its files outlive a killed cgroup and stay charged to it, so a peer with a cgroup limit has none.
+That costs a replay: 202 s for two steps at 1.3B. Three peers and their workers shared 11 cores in that run.
+
+## Results
+
+`large`, int8, one run each, on Zen 3 at a load of 25 to 105. No run had a memory kill. The speed with and without spill files was not compared.
+
+| Run | Limit, GB | Peak resident | Spilled | |
+|---|---|---|---|---|
+| Three peers, 350M, 5 steps, still with a publisher's segment | 12 | 9.2 | 0 | |
+| A lone peer, 350M, 4 steps | 12 | 10.0 | 0 | Its second evaluation of each gradient holds two more versions |
+| Three peers, 1.3B, 3 steps, one killed after step 2 | 16 | 14.4 | 12.8 | Equal to the reference. A fourth step would have exceeded the disk |
+| `reference` at 1.3B | 16 | 13.9 with its children | 17.9 | |
+| `verify`, `export` | 16 | 14.1 | 8.3 | |
+| `fork` | 16 | 16.0, of which 13.8 cannot be evicted | 8.3 | It writes the snapshot after the unmapping thread has ended |
+
+Four real labs at 355M, with 32 GB each and clipped steps, peaked at 10.9 to 11.2 GB a peer without the verifier. The estimate for unclipped steps is 9.9.
+A snapshot's download and load were run with spill files only at 12M parameters.
+
+## Wrong guesses
+
+- **cgroup v1 would kill a process that dirties mapped pages quickly.** It never did, so nothing forces write-back. Version 2 and slow disks are untested.
+- **Three peers would fit in 40 GB of disk.** They needed about 45 GB for three steps.
+- **`plan` needed only the overlap.** It predicts 10.9 s for those four labs, whose median step took 24 s. It omits clipping's larger sums, and the tails under faults.
