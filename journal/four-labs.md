@@ -7,3 +7,63 @@ One machine of 32 cores holds three 355m peers with two computing workers each. 
 
 1. Does one pool of 200 workers on 15 hosts keep its cores busy across step boundaries, under the standard faults? One lab answers that.
 2. What sets the pace when four such pools feed peers of eight cores, 100 ms apart, and how does it compare with commit 123f9b9? That needs four labs.
+
+All machines were 8-core Zen 5 guests, whose traffic went through a tunnel that took 0.4 to 0.9 of a peer's core. Every row is one run.
+The hypervisor took 7 to 19 of a peer's core-seconds a step, and more in the later runs. `reference` reached 1,229 tokens/s on the mean host (953 to 1,744).
+
+## One lab, 256 sequences
+
+The roofline is 14.2 s a step. A lone member evaluates each step twice.
+
+| Version | Steps 4 and 5, s | Finished attempts a step | Into the peer, MB a step |
+|---|---|---|---|
+| The first overlap | 41; the next was open after 28 | 404 to 449 | 2,711 |
+| a9a9aa9c, with the three changes below | 28, 16 | 256 to 270 | 776 |
+
+Neither the simulator nor small real runs had shown these. With 30 aggregators, one dies or is throttled in nearly every step.
+
+| Cause | Change |
+|---|---|
+| A host released its sums once a stripe's reducer had them. Replacing one throttled reducer repeated 170 shards | A host keeps its sums until the peer has them |
+| Reports of all hosts were late at once, and five live aggregators lost their totals | Lateness takes no total from a live process |
+| A total never fitted beside the weights, so each step had three or more groups | Sums have a process without weights (host-weights.md) |
+
+A lost total with no shards also made an empty task, which ended the peer.
+
+## Four labs
+
+| Run | Commit | Steps, s | Mean of the bold steps |
+|---|---|---|---|
+| 1 Gbit/s, 512 sequences | 123f9b9 | 58, **24, 25, 22, 21** | 23.3 |
+| Synchronous | 0c4f4ad0 | 55, **29, 18, 19, 18** | 21.2 |
+| Pipelined | e5ce46ec | 65, 23, 44, **23, 20, 23, 24, 18, 29, 17, 36** | 23.6 |
+| The same with CUBIC instead of BBR | e5ce46ec | 51, 28, 44, **27, 14, 37, 20** | 24.6 |
+| Pipelined, with steadier link estimates and earlier weights | 1bbc5cd2 | 65, 29, 43, 17, **31, 20, 34, 14, 34, 13** | 24.4 |
+| The same with 1,024 sequences | 1bbc5cd2 | 79, 37, 62, 16, **34, 14, 45, 14** | 26.6 |
+| 200 Mbit/s, 512 sequences | 123f9b9 | 94, **96, 62** | 79.3 |
+| Pipelined, with `clip_norm = 100` | 0c4f4ad0 | 79, 38, 42, 24, **19, 22, 20, 26, 23, 30** | 23.4 |
+
+Pipelined steps alternate, so only an even count gives their mean. **At 1 Gbit/s the delay gains nothing yet.** A step's latency, from its weights to
+its evaluation, is 27 s alone and 40 to 60 s beside another step.
+
+| What fills the latency | Evidence | Next |
+|---|---|---|
+| Bits. A clipped gradient of norm N costs log2(N) more bits a value | Muon's norm stayed at 17 to 32, and its second gradient has 599 MB. AdamW's norm fell to 4 by step 3. A peer receives 1,310 to 1,520 MB, or 10.5 to 12 s of its link; without clipping, 970 | 2.5x needs 9.3 s, so it is out of reach with these bits. Muon's mean square serves only the quantum, and could follow the unclipped gradient at a bounded rate |
+| The slowest peer receives its pool's sum late | Its pool is done 12 to 34 s after the last attempt, while its link carries 35 to 80 MB/s of 125. Every chunk waits for it | Profile a real peer. The cause is not known |
+| Weights reach the hosts late | Attempts of 6 CPU-seconds last 14 to 20 s | Priority over the traffic between labs |
+| The evaluation | 3 to 8 s, and 7 to 14 s in the last runs, where it competes with the delta coder. A clipped step cannot overlap it with the gather | |
+| The planner | Equal labs owned 0 to 578 chunks, since an unmeasured link counted as the fastest. That is fixed. A healthy lab still lost all shards for two steps, after it had computed the first one's | |
+
+**Wrong guesses.**
+
+- That 123f9b9 would take 39 to 52 s, as on contended Zen 4 machines. The targets were set against that.
+- That BBR's flows between labs starved the pool's. CUBIC changed nothing.
+- That the unstable plans were the main cause. Steps 4 to 8 of 1bbc5cd2 had equal shares, and were no faster. That run also had more stolen time,
+  and several changes at once, so it does not show what each gains.
+
+The 200 Mbit/s rows are not comparable: only one is clipped, and 123f9b9's has two early steps.
+
+## Memory
+
+At 0c4f4ad0, workers on two hosts reached 1,936 and 1,992 MiB resident, above their cap of 1,907. On the host that was examined, a weight cache had been replaced.
+Huge pages kept parts of two segments mapped, and c3f156c6 removes them. No run on separate machines has that commit. Peers peaked at 10,662 MiB in a mesh.
