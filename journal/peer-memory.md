@@ -45,6 +45,11 @@ That costs a replay: 202 s for two steps at 1.3B. Three peers and their workers 
 Four real labs at 355M, with 32 GB each and clipped steps, peaked at 10.9 to 11.2 GB a peer without the verifier. The estimate for unclipped steps is 9.9.
 A snapshot's download and load were run with spill files only at 12M parameters.
 
+| GFLOP/s of a worker's core, with its host's transfer time; one run each | 350M | 1.3B | Ratio |
+|---|---|---|---|
+| One host with four workers and weight caches, 8 sequences, steps 1 and 2 | 83 | 85 | 1.02 |
+| Lone workers, in the runs of three peers above | 75 | 55 | 0.72 |
+
 ## Wrong guesses
 
 - **cgroup v1 would kill a process that dirties mapped pages quickly.** It never did, so nothing forces write-back. Version 2 and slow disks are untested.
