@@ -125,8 +125,51 @@ So everything but the products takes 7 to 8 s, and only hashing is worth a look.
 ### In a real peer
 
 A lone 8-core Zen 5 peer with a pool took 4.8 to 6.8 s for a step's first evaluation at 355M, mostly on 4 to 6 cores. Only a lone member evaluates every step twice.
-The last second or so uses at most three cores, which is the thread count of the hashing pass. The cause of the other idle cores is unknown; the GIL is a candidate.
+The last second or so uses at most three cores, which is the thread count of the hashing pass.
 Keeping glibc's empty heaps for the directions, with `MALLOC_TOP_PAD_` at 64 MiB, gained nothing in the benchmark: 2.5 against 2.8 s of system time in four steps of 12 blocks.
+
+## From the gradient to the next weights
+
+With two open steps, each second of this latency can cost half a second a step. On 8 Zen 5 cores, 22 CPU-seconds need 2.8 s.
+
+### Streaming the version
+
+The pool now gets each chunk of the version from the preview. The table has one run each of four real labs at 355M, with 512 sequences, 1 Gbit/s and clipped steps.
+The second run has other changes of that hour too. Both have the default switch interval.
+
+| Seconds from the complete gradient: minimum, median, maximum | After the evaluation | Streamed |
+|---|---|---|
+| To the pool's first chunk | 3.1, 5.5, 8.6 | 0.0, 0.1, 1.5 |
+| To the last encoded delta | 3.7, 6.6, 11.3 | 5.1, 6.5, 11.5 |
+| To the record | 3.1, 5.5, 8.6 | 5.6, 7.8, 14.1 |
+| A step: median, mean | 22.9, 23.4 | 19.9, 23.3 |
+
+Forward passes start 5.4 s earlier. **But the last delta is no earlier, and the mean step no shorter.** I expected the delta encoders to use the idle cores. Instead the
+evaluation became 2.3 s slower, probably because the encoders and the start of the attempts compete for the GIL. In both runs the exchange took far longer than the evaluation.
+In the benchmark on 8 AVX2 cores, the first chunk takes 0.1 s, the last 7.5 to 8.4 s, and the record 8.0 to 9.0 s.
+
+### Idle cores
+
+Real peers left 1 to 3 of 8 cores idle during the directions. To get about Zen 5's ratio of products to other work with AVX2, I ran the benchmark with `ns_steps = 1`, 12 blocks and half
+the vocabulary, on 8 quiet cores. A busy event thread runs Python for 4 ms of every 10, which is a real lone peer's share. Variants alternated, six times each.
+
+| Pass threads, GIL switch interval | Idle event thread: median latency and range, s | Busy | Busy: idle core-seconds | Busy: longest delay of the event thread, ms |
+|---|---|---|---|---|
+| 3, 5 ms | 1.67 (1.53-1.85) | 2.21 (1.93-2.47) | 6.1-9.5 | 12-30 |
+| **3, 0.5 ms** | 1.81 (1.51-2.02) | 1.83 (1.56-2.07) | 4.4-6.5 | 22-27 |
+| 7, 5 ms | 1.61 (1.49-1.74) | 1.91 (1.69-2.44) | 5.5-8.5 | 19-35 |
+| 7, 0.5 ms | 1.64 (1.60-1.87) | 1.54 (1.47-2.13) | 3.1-5.0 | 25-52 |
+
+So GIL waits reproduce the idle cores. The shorter interval is not measured on real peers. Seven pass threads would gain 0.15 s more until the last chunk, and the rest in the check of the inputs,
+for which the weights no longer wait. I kept three, since the next step's exchange needs the same cores.
+
+### The rest
+
+- **The gradient's fsync** ends 2 s or more before the evaluation. **Applying** takes 0.2 to 2.4 s after the commit. No evaluation of either run started late.
+- **The stored version's hash** runs on its own queue while the attempts compute.
+- **Early directions** are no longer computed after a clipped step. That is untimed, and cannot help these runs: a norm of 20 to 30 times `clip_norm` stops them with the first chunks.
+- **A fresh peer's start** had 7 of 13 sampled seconds on one core in the kernel, presumably in `posix_fallocate` of the state's tmpfs files. On a machine with fast page faults,
+  `MADV_POPULATE_WRITE` on 8 threads took 0.24 to 0.39 s for 1.4 GB, against 0.40 to 0.43. It is not built, and untested where page faults are slow.
 
 ## Which peers set the pace
 
@@ -143,8 +186,19 @@ At 1.3B, the shapes' rates give about 390 CPU-seconds on AVX2: 49 s on 8 cores. 
 
 ## Not built
 
-- **Owners or the pool compute the directions.** Only this would help AVX2 peers and 1.3B, since the tile has at most 20% left. An owner's result would add 29% to the WAN's
-  bytes by an earlier estimate, and voters would not compute it themselves.
+- **Owners or the pool compute the directions.** Only this would help AVX2 peers and 1.3B, since the tile has at most 20% left. Voters would not compute
+  the directions themselves. The estimates below are for four labs with four-core AVX2 peers, and a clipped step at 355M.
 - **An earlier clipping factor.** Owners could announce their chunks' square sums, but the reduction and the gather overlap, so the last sum is late. Clipping
   Muon's matrices by the previous step's norm would allow the overlap, with other bits than `clip_grad_norm_`.
 - **int8 products in the last iterations** could save about a third, but would not be `torch.optim.Muon`'s arithmetic.
+
+A step measures 59 to 66 CPU-seconds, of which the directions take about 55. They are 604 MB of bf16, and a peer receives 1,520 MB a step without them.
+
+| Who computes the directions | A peer's CPU-seconds | Further MB each way | Latency at 1 Gbit/s, at 200 Mbit/s | Shortest step at 1 Gbit/s |
+|---|---|---|---|---|
+| Every peer | 63 | 0 | 16 s, 16 s | 16 s, by the CPU |
+| Owners | 22 | 453 | 6 s, 18 s | 16 s, by the link |
+| Each peer's pool | 8 | 604 | 6 s, 25 s | 17 s, by the link |
+
+At 1 Gbit/s, either saves 10 s of latency, which is 5 s a step while latency is the limit. Neither lowers the shortest step, and both lose at 200 Mbit/s. The pool wins clearly only if it has its own
+fast link to the peer, and its hosts' results would need audits. Eight cores save 7 s with no further bytes.

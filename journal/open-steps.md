@@ -9,7 +9,7 @@ task-queue.md describes how pools later came to hold two steps.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Publish the version of an uncommitted gradient? | Yes, once it is evaluated. So three steps can be open | Only committed versions: two open steps, but the vote's round trip would join the latency that the window must hide |
-| Publish it during the evaluation? | No, its id needs every chunk | It could save half an optimizer pass a step where latency is the limit. Not built |
+| Publish it during the evaluation? | Yes. Its id needs every chunk, so the step opens without one | After the evaluation, as at first. [muon.md](muon.md#from-the-gradient-to-the-next-weights) has both times |
 | An older step gets work | The pool returns at once, and retracts a step that it leaves in mid-stream | Finishing the later step first: a stuck pool would block the oldest. The first version returned without retracting, which released a hold before its checks |
 | When is a stored version checked? | After the pool has copied it, before the first sum leaves | Before the copy, as at first: a bit could flip in between, and the weights waited for the hash |
 | The order of transfers | Each link's priority queue, by step | Deferring a step until the peer has queued its finished chunks of earlier ones, as at first. That idles the WAN while one lab is late. Only the simulated links had ignored priorities |
