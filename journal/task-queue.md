@@ -49,6 +49,7 @@ The last three have no measurement of their own on real hosts.
 - A later step with fewer shards than free cores got empty tasks, which crashed the peer.
 - The outlier reference was copied when an assignment began, so the second step after a start had none, and committed an outlier. It is now read at the first total,
   and that waits for the older step's norms.
+- A pool that first computed long after its peer's start had no reference either. It now audits its largest loss and gradient in that step, which costs its streaming and up to two tasks.
 - A disputed sample of a closed step got no second repetition while the other step was open.
 - A change of the model dropped the sample only through the steps that the pool still had. The verifier repeated it with the new model, and convicted a healthy host.
 - A worker's CPU share was corrected by the contention at its report, after its neighbors had ended. The pool's rate was 10% too low after a crowded last round.
@@ -56,3 +57,6 @@ The last three have no measurement of their own on real hosts.
 ## Open
 
 A doubt in the newer step also holds the older one's sums. A finished attempt on a throttled worker is not moved while it sends.
+The older step's sums have no priority over the newer one's on the pool's links. Two lost totals in one step still make a simulated step last up to 37 s.
+A lost total's retries get one thread each if they are the step's typical attempts. Comparing them only with first attempts gained nothing: seven steps took
+119, 123 and 118 s against 123, 122 and 102 s.

@@ -52,6 +52,18 @@ def test_the_first_of_two_open_steps_is_the_reference_of_the_second(is_second_ea
     assert simulated.counters["faulty_worker"]
 
 
+def test_a_faulty_host_does_not_set_the_median_of_a_pool_that_begins_late():
+    simulated = create_pool(2, [2])
+    simulated.pool.cancel(simulated.start_step().step_id, simulated.shards)
+    (faulty,) = simulated.machines
+    simulated.corruptions[faulty] = scale_values(30)
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
+    simulated.add_machine(1)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
 def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():
     simulated = create_pool(2, [])
     containers = [simulated.add_machine(1, Host(name, "boot-1")) for name in ("first", "second")]

@@ -95,6 +95,10 @@ class Audit:
         )
 
     @property
+    def loss_norm(self) -> float:
+        return term.norm if (term := self.original.terms.get(0)) else 0.0
+
+    @property
     def is_disputed(self) -> bool:
         return not self.is_decided and (self.has_mismatch or self.original.failure is not None)
 

@@ -12,6 +12,7 @@ Two results of the peer's machine are one vote against another host: see `TieBre
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
@@ -61,6 +62,8 @@ class AuditState:
 class _AssignmentAudits:
     norms: NormReference
     audits: dict[range, Audit] = field(default_factory=dict)
+    lacks_reference: bool = False
+    """Faulty hosts could set the medians, so the totals wait for an audit of the largest terms."""
 
 
 class Auditor:
@@ -122,6 +125,8 @@ class Auditor:
 
     def get_deliverable(self, assignment: Assignment) -> int:
         """Return the bit mask of the totals that need no audit, or that one has confirmed."""
+        if assignment.incomplete and self._open[assignment].lacks_reference:
+            return 0
         gradient_indices = (
             0 if assignment.is_rejected else assignment.undelivered & ~assignment.incomplete
         )
@@ -155,6 +160,8 @@ class Auditor:
         )
         if is_first:
             state.norms = self._shared.norms.create_reference(assignment.step)
+            has_reference = self._shared.norms.has_gradient_norms(assignment.step)
+            state.lacks_reference = self._step.generation > 1 and not has_reference
         assignment.totals[gradient_index] = total.get_checked()
         assignment.incomplete &= ~(1 << gradient_index)
         terms: dict[Attempt, Term] = {}
@@ -176,6 +183,11 @@ class Auditor:
         for audit in state.audits.values() if not assignment.incomplete else ():
             audit.original.is_complete = True
             audit.is_outlier = state.norms.is_outlying(audit.original.terms)
+        if state.lacks_reference and not assignment.incomplete:
+            audits = [audit for audit in state.audits.values() if audit.lineages]
+            for name in ("gradient_norm", "loss_norm") if audits else ():
+                largest = max(audits, key=attrgetter(name))
+                largest.reason = "the pool has no earlier step to compare its norm with"
 
     def handle_result(self, worker: Worker, message: AuditResult) -> Audit | None:
         """Return the audit that has received the result of a worker of the pool."""

@@ -70,8 +70,12 @@ class NormHistory:
 
     def awaits_reference(self, step: int) -> bool:
         """Return whether the first gradient norms before `step` are still being computed."""
-        has_gradient_norms = len(self._get_latest(step - 1)) > 1
-        return not has_gradient_norms and min(self.assigned_steps, default=step) < step
+        return (
+            not self.has_gradient_norms(step - 1) and min(self.assigned_steps, default=step) < step
+        )
+
+    def has_gradient_norms(self, last_step: int) -> bool:
+        return len(self._get_latest(last_step)) > 1
 
     def create_reference(self, step: int) -> NormReference:
         return NormReference(self._get_latest(step - 1) or self._get_latest(step))
