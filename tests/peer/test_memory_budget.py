@@ -33,6 +33,18 @@ def test_peer_and_plan_name_the_smallest_budget(peer_directory):
     assert "--peer-memory: invalid size" in error
 
 
+def test_the_smallest_budget_covers_an_amended_context_length(tmp_path):
+    amendments = [{"from_step": 2, "model": {"context_length": 2048}}]
+    run_path = write_run(tmp_path, model={"family": "llama"}, amendments=amendments)
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    errors = [
+        run_cli(command, tmp_path / "mesh/a", "--peer-memory", "100MB", expected_status=2).stderr
+        for command in ("peer", "plan")
+    ]
+    peer_budget, plan_budget = (re.search(r"at least (\w+)", error)[1] for error in errors)
+    assert peer_budget == plan_budget
+
+
 def test_a_peer_refuses_spill_files_that_exceed_its_disk(peer_directory, monkeypatch):
     with pytest.raises(InputError) as refusal:
         Peer(peer_directory, PeerOptions(memory_bytes=1))

@@ -11,7 +11,7 @@ import pytest
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import StorageConfig
-from burstmesh.directory.memory_budget import limit_command_memory
+from burstmesh.directory.memory_budget import create_memory_budget, limit_command_memory
 from burstmesh.directory.startup import open_run
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import get_layout
@@ -149,6 +149,12 @@ def test_a_peer_with_a_memory_limit_frees_the_files_and_creates_none(cached, mon
     with budget, StateCache(cached.path, get_layout(cached.run), budget) as cache:
         assert cached.start(cache) == (3, False)
         assert not any(cached.cache_root.glob(f"{PREFIX}*"))
+
+
+def test_a_smaller_budget_replays_instead_of_mapping_the_files(cached):
+    budget = create_memory_budget(cached.path, 1 << 20, 0)
+    with budget, StateCache(cached.path, get_layout(cached.run), budget) as cache:
+        assert cached.start(cache) == (3, False)
 
 
 def test_the_files_of_a_killed_process_expire(cached):

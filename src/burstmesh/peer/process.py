@@ -162,9 +162,13 @@ class Peer:
             directory, run, engine, config.launcher, worker_count
         )
         local_count = worker_count if config.launcher.kind == "local" else 0
-        memory = estimate_peer_memory(
-            run, engine, self._memory_plan, len(self._pinned_members), local_count > 0
-        )
+        plan, cap_bytes = self._memory_plan, config.launcher.memory_cap_bytes
+        steps = [1, *(amendment.from_step for amendment in run.amendments)]
+        step = max(steps, key=lambda step: run.get_settings(step).model.context_length)
+        if run.get_settings(step).model.context_length > run.model.context_length:
+            engine = create_engine(run.apply_model_amendments(step))
+            plan = plan_step_memory(run, step, cap_bytes)
+        memory = estimate_peer_memory(run, engine, plan, len(self._pinned_members), local_count > 0)
         budget_bytes = select_peer_budget(directory, memory, options.memory_bytes, local_count)
         budget = self._budget = create_memory_budget(directory, budget_bytes, memory.reserved_bytes)
         self._state_cache = StateCache(directory, self._layout, budget)

@@ -123,6 +123,8 @@ class StateCache:
 
     def _map_state(self, directory: Path, run: RunConfig) -> TrainingState | None:
         def map_array(number: int, byte_count: int) -> NDArray[Any]:
+            if not self._budget.reserve_bytes(byte_count):
+                raise ValueError("it exceeds the memory budget")
             mapping = self._map_file(directory, number, byte_count)
             return np.frombuffer(self._budget.add_resident(mapping), np.uint8)
 
