@@ -116,5 +116,15 @@ A model that had written none of them compared the test changes of the 25 commit
 | A threaded worker reports only after it has computed | As strict: both tests require at least one report, with helpers |
 | A coded chunk of step 1 is spared; pauses before approvals; the delay from step 3; more steps before a cut link; no random job stalls where ballots must be stable | As strict: each establishes a state that the test had reached by chance, and keeps its assertions |
 | A peer with a quarter of the CPU may own 9 of 48 chunks instead of 8, but fewer than every other | Still looser. Six of eight seeds had always given 9 |
-| A relaunched aggregator has 65 s instead of 5 to become ready | Still looser: its successor can fetch more chunks meanwhile |
+| A relaunched aggregator has 65 s instead of 5 to become ready | Restored: the kept chunks are asserted after 5 s, and again once it is ready. The launch delay is random, up to 14.5 s |
 | A pool's remaining time is compared with the rest of the same step, instead of 0.3 of the previous one | As strict: the tolerance is the same |
+
+## Planner and memory tests
+
+A model that had written none of these changes ran each lost case again.
+
+| Loosening | Test now | Result when restored |
+|---|---|---|
+| A link's fall to 0.6 of its rate had to count within 6 s, and then within 180 s | test_degraded_links.py requires a new plan within three steps | **Fails:** seven steps take 35 s instead of 29. At 0.3, four take 61 s instead of 26 |
+| A simulated pool got a throughput, since two cut links took over 200 s without one | test_overlapping_pool.py runs both kinds of pool | Passes, but only because the random draws have shifted |
+| The same | test_degraded_links.py cuts payloads before the first step | **Fails:** 96 s with one link and 103 s with two, against 9 and 15 s in a later step. The timeout kept the prediction for unmeasured cores |

@@ -27,6 +27,7 @@ def test_a_host_keeps_its_fetched_weights_if_each_aggregator_dies_during_the_tra
         simulated.wait_until(lambda count=chunk_count: count_held_chunks() >= count)
         simulated.get_worker(get_aggregator()).stop("killed")
         simulated.advance_time(5)
+        assert len(get_aggregator().report.held_weights) >= chunk_count
         simulated.wait_until(lambda: len(pool.manager.ready) == 4, 60)
         assert len(get_aggregator().report.held_weights) >= chunk_count
     simulated.finish_step()

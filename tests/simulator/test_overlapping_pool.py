@@ -26,7 +26,8 @@ TICK_S = 0.05
 class OverlappingPool:
     """Implements WorkerPool, and asserts its contract. Each tick delivers one sum of a step."""
 
-    def __init__(self, peer, scenario):
+    def __init__(self, peer, scenario, reports_throughput):
+        self._reports_throughput = reports_throughput
         self._peer, self._world, self._layout = peer, peer.host.network.world, scenario.layout
         self._max_open_steps = self._world.random.choice([1, 2, 2, 2])
         self._weights, self._assignments, self._used_ids = {}, {}, set()
@@ -60,6 +61,7 @@ class OverlappingPool:
     def get_capacity(self):
         """The leader's timeout for a stalled link grows with the step time that this predicts."""
         throughput = Throughput(TICK_S * len(self._layout.gradient_chunks), 1 / TICK_S)
+        throughput = throughput if self._reports_throughput else None
         return PoolCapacity(1, None, 1, throughput, self._max_open_steps)
 
     def get_weights_digest(self, step_id):
@@ -100,15 +102,16 @@ def run_with_delay(scenario):
     return run_scenario(replace(scenario, run=run, varies_delay=True))
 
 
-def run_seed(monkeypatch, seed, peer_count):
+def run_seed(monkeypatch, seed, peer_count, reports_throughput=True):
     scenario = create_scenario(seed, peer_count, FAULT_NAMES)
-    monkeypatch.setattr(SimulatedPeer, "_start_pool", lambda peer: OverlappingPool(peer, scenario))
+    arguments = scenario, reports_throughput
+    monkeypatch.setattr(SimulatedPeer, "_start_pool", lambda p: OverlappingPool(p, *arguments))
     return run_with_delay(scenario)
 
 
-@pytest.mark.parametrize("peer_count", [1, 3])
-def test_promises_hold_while_pools_compute_two_steps(monkeypatch, peer_count):
-    outcomes = [run_seed(monkeypatch, seed, peer_count) for seed in range(4)]
+@pytest.mark.parametrize(("peer_count", "reports_throughput"), [(1, True), (3, True), (3, False)])
+def test_promises_hold_while_pools_compute_two_steps(monkeypatch, peer_count, reports_throughput):
+    outcomes = [run_seed(monkeypatch, seed, peer_count, reports_throughput) for seed in range(4)]
     assert [outcome.failure for outcome in outcomes] == [None] * 4
     counters = sum((outcome.counters for outcome in outcomes), Counter())
     assert all(counters[name] for name in ("two_steps", "retraction", "amendments", "fault:kill"))
