@@ -123,13 +123,13 @@ def train_model(trial: Trial, train: Tensor) -> tuple[list[Tensor], int]:
             blocks = gradient.view(-1, 64)
             blocks.addcmul_(torch.randn_like(blocks), deviations, value=noise)
         norm = torch.stack([gradient.norm() for gradient in gradients]).norm()
-        clipped_count += norm > 1
+        clipped_count += norm > trial.clip_norm
         fractions = step / trial.warmup_steps, (trial.steps + 1 - step) / trial.decay_steps
         rate, updated = trial.rate * min(1, *fractions), []
         for name, weight, gradient, first, second in zip(
             SHAPES, weights, gradients, firsts, seconds, strict=True
         ):
-            gradient.div_(norm.clamp(min=1))
+            gradient.div_((norm / trial.clip_norm).clamp(min=1))
             second.lerp_(gradient.square(), 0.05)
             if trial.optimizer == "muon" and weight.ndim == 3:
                 first.lerp_(gradient, 1 - trial.momentum)

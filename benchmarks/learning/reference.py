@@ -48,6 +48,7 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
             "learning_rate": trial.rate,
             "betas": [trial.beta1, 0.95],
             "momentum": trial.momentum,
+            "clip_norm": trial.clip_norm,
             "gradient_delay": int(trial.delay == "always"),
             "gradient_resolution": trial.resolution,
             "warmup_steps": trial.warmup_steps,

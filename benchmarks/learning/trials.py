@@ -13,6 +13,7 @@ class Trial:
     """The multiple of the last update that delayed weights add. The product's is 1."""
     beta1: float = 0.9
     momentum: float = 0.95
+    clip_norm: float = 1.0
     resolution: int = 16
     precision: str = "mixed"
     model: str = "2m"

@@ -45,12 +45,12 @@ CHECKSUMS = {
         "f08edb94ff3566b37d509314bd6c520a472a393c7bf39bfe3aa25d09de4685a9"
     ),
     ("gpt2-delay", "mixed", 5): "3cb01e918258493b5da1355b9340792060aa20da7e996ad1162cc0f20f937db5",
-    ("gpt2-muon", "mixed", 5): "69a1c559cf351700072d1004d8abb153c9601484ae50f2b850606cc8fcc6c9c6",
+    ("gpt2-muon", "mixed", 5): "23eecd42949eb75468d0e4c8061cabc8c14aa04e5bbc50f5ab122cd0b938ed16",
     (
         "llama-pipelined",
         "int8",
         5,
-    ): "56ece3db0e3576ead838e38b22bdf141775ac6a28039436cc0d4af76b518914c",
+    ): "b774a231e92c3ade022cc70b8279186ef765c1aa5f76658c0c307a274034dd50",
 }
 _RUN = """
 steps = 200

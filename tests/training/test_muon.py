@@ -86,9 +86,13 @@ def list_matrices(name, parameter):
 @pytest.mark.parametrize(
     ("shape", "settings"), [({"family": "gpt2"}, {}), (ODD_LLAMA, {"momentum": 0.8, "ns_steps": 3})]
 )
-def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings):
+@pytest.mark.parametrize(("clip_norm", "tolerance"), [(100.0, 0.06), (0.5, 0.2)])
+def test_training_equals_that_of_pytorch(
+    tmp_path, monkeypatch, shape, settings, clip_norm, tolerance
+):
+    """A clipped step's direction has an estimated factor. test_muon_clipping.py checks its rule."""
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 1500)
-    optimizer = {"name": "muon", "warmup_steps": 0, "schedule": "constant", "clip_norm": 0.5}
+    optimizer = {"name": "muon", "warmup_steps": 0, "schedule": "constant", "clip_norm": clip_norm}
     optimizer |= settings | {"learning_rate": 3e-3, "weight_decay": 1.0}
     run = create_run(tmp_path, steps=6, precision="full", model=shape, optimizer=optimizer)
     for step in (0, 6):
@@ -109,7 +113,7 @@ def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings)
         loss = compute_loss(model, corpus.read_shards(record.step, range(7))) / record.tokens
         assert record.loss == pytest.approx(loss.item(), abs=2e-3)
         loss.backward()
-        assert torch.nn.utils.clip_grad_norm_(model.parameters(), 0.5) > 0.5
+        assert 0.5 < torch.nn.utils.clip_grad_norm_(model.parameters(), clip_norm) < 100
         gradients = [m for n, p in model.named_parameters() for m in list_matrices(n, p.grad)]
         for matrix, gradient in zip(matrices, gradients, strict=True):
             matrix.grad = gradient
@@ -117,7 +121,7 @@ def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings)
         torch_muon.step()
     for name, expected in model.state_dict().items():
         start, actual = initial.state_dict()[name], final.state_dict()[name]
-        assert (actual - expected).norm() < 0.06 * (expected - start).norm(), name
+        assert (actual - expected).norm() < tolerance * (expected - start).norm(), name
 
 
 def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch):
@@ -140,7 +144,7 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
     assert len(calls) == 4 * 3 * 7 * run.model.layers
 
 
-@pytest.mark.parametrize(("change", "repeated_count"), [(None, 0), ("clipped", 14), ("chunk", 1)])
+@pytest.mark.parametrize(("change", "repeated_count"), [(None, 0), ("clipped", 0), ("chunk", 1)])
 def test_peer_repeats_only_the_early_directions_whose_inputs_change(
     tmp_path, monkeypatch, change, repeated_count
 ):
@@ -181,35 +185,6 @@ def test_peer_repeats_only_the_early_directions_whose_inputs_change(
     assert all(state.hash_chunk(chunk) == expected.hash_chunk(chunk) for chunk in layout.chunks)
 
 
-def test_peer_computes_no_early_direction_after_a_clipped_step(tmp_path, monkeypatch):
-    monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
-    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
-    layout, random, calls = get_layout(run), np.random.default_rng(0), []
-    gradient = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
-    late_use = layout.gradient_chunks[-1]
-    gradient[-1] = pack(np.full(late_use.size, 1 << 30))
-    digests = tuple(map(hash_bytes, gradient))
-    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
-
-    async def run_steps(runtime):
-        verified = VerifiedState(runtime, create_initial_state(run, layout), pytest.fail)
-        for _ in range(2):
-            calls.clear()
-            evaluator = Evaluator(verified, dict(zip(digests, gradient, strict=True)))
-            for chunk, indices in zip(layout.chunks, layout.chunk_gradient_indices, strict=True):
-                if late_use.index not in indices:
-                    evaluator.measure_chunk(chunk, tuple(digests[index] for index in indices))
-            await asyncio.sleep(0.2)
-            result = asyncio.get_running_loop().create_future()
-            evaluator.evaluate_gradient(digests, lambda *_: None, result.set_result)
-            transition = await result
-            assert transition.update.gradient_scale < 1
-            verified.apply_transition(transition, lambda: None)
-
-    run_process(run_steps)
-    assert len(calls) == 14
-
-
 def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
     amendments = [
         {"from_step": 2, "optimizer": {"gradient_delay": 1}, "batch": {"sequences": 29}},
@@ -231,7 +206,8 @@ def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
 def test_gradient_has_the_bits_of_adamw_and_the_state_is_smaller(tmp_path):
     sizes = []
     for name in ("adamw", "muon"):
-        run = create_run(tmp_path, steps=16, optimizer={"name": name, "learning_rate": 1e-6})
+        optimizer = {"name": name, "learning_rate": 1e-6, "clip_norm": 100.0}
+        run = create_run(tmp_path, steps=16, optimizer=optimizer)
         run_reference(run, tmp_path / name, 1)
         paths = (tmp_path / name / "data" / f"{prefix}-16" for prefix in ("gradient", "snapshot"))
         sizes.append([path.stat().st_size for path in paths])

@@ -4,7 +4,7 @@ import math
 import operator
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 
 import numpy as np
@@ -13,10 +13,12 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
+from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result, get_scratch
-from burstmesh.training.optimizer import Update, plan_update
+from burstmesh.training.optimizer import plan_update
 from burstmesh.training.orthogonalization import Bf16, orthogonalize
+from burstmesh.training.schedule import get_bias_correction
 from burstmesh.training.state import TrainingState
 
 _ADAMW_RMS = 0.2
@@ -24,18 +26,24 @@ _ADAMW_RMS = 0.2
 
 
 class Direction:
-    """The direction of one matrix. It reads the momentum, so no piece may be applied before it."""
+    """The direction of one matrix. It reads the moments, so no piece may be applied before it.
+
+    It depends only on the matrix's own chunks, so a peer computes it while others still arrive.
+    """
 
     def __init__(
         self,
         state: TrainingState,
-        update: Update,
         matrix: MuonMatrix,
         get_uses: Callable[[Chunk], Sequence[Buffer]],
+        square_sums: Sequence[float] | Mapping[int, float],
     ) -> None:
+        """`square_sums` holds `measure_chunk` of the matrix's chunks, by chunk index."""
         self.matrix = matrix
         self._state = state
-        self._update = update
+        self._update = plan_update(state, [square_sums[p.chunk.index] for p in matrix.pieces])
+        """As if the step's gradient were zero in all other chunks."""
+        self._is_after_clipping = state.clip_factor < 1
         self._uses = [get_uses(piece.chunk) for piece in matrix.pieces]
         self._lock = threading.Lock()
         self._values: dict[int, Bf16] | None = None
@@ -65,13 +73,15 @@ class Direction:
 
     def _orthogonalize_momentum(self) -> dict[int, Bf16]:
         matrix, update = self.matrix, self._update
+        coefficients = update.muon_coefficients.copy()
+        coefficients[0] = self._estimate_gradient_scale()
         values = allocate_buffer(2 * math.prod(matrix.shape)).view(np.uint16)
         for (chunk, span, matrix_span), uses in zip(matrix.pieces, self._uses, strict=True):
             first_block, offset = divmod(span.start, BLOCK_SIZE)
             block_count = -(-span.stop // BLOCK_SIZE) - first_block
             exponents, terms = update.combine_uses(chunk, uses)
             blend = get_scratch(2 * block_count * BLOCK_SIZE).view(np.uint16)
-            inputs = self._state.get_arrays(chunk)[1], exponents, update.muon_coefficients
+            inputs = self._state.get_arrays(chunk)[1], exponents, coefficients
             result = kernels.blend_momentum(
                 blend, *inputs, first_block, update.finish_shift, *terms
             )
@@ -81,9 +91,31 @@ class Direction:
         orthogonalize(values.reshape(matrix.shape), update.settings.optimizer.ns_steps, scale)
         return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
 
+    def _estimate_gradient_scale(self) -> float:
+        """Return the substitute for the step's `gradient_scale`, which would need every chunk.
+
+        After a clipped step, the gradient of the matrix's chunks is also limited to the running
+        root mean square of its clipped norms. See journal/clipped-muon-steps.md.
+        """
+        update, square_sum = self._update, 0.0
+        for chunk, _, _ in self.matrix.pieces if self._is_after_clipping else ():
+            second_moment = self._state.get_arrays(chunk)[2]
+            means, others = np.split(second_moment, [chunk.matrix_size // BLOCK_SIZE])
+            square_sum += BLOCK_SIZE * _sum_in_order(means) + _sum_in_order(others)
+        if not square_sum:
+            return update.gradient_scale
+        correction = get_bias_correction(update.settings.optimizer.betas[1], update.step - 1)
+        usual_norm = math.sqrt(square_sum / correction)
+        return min(update.gradient_scale, usual_norm / max(usual_norm, update.gradient_norm))
+
+
+def _sum_in_order(values: Floats) -> float:
+    """NumPy does not specify the order of `sum`."""
+    return float(np.cumsum(values, dtype=np.float64)[-1]) if values.size else 0.0
+
 
 class EarlyDirections:
-    """The directions of the matrices whose chunks have arrived, in case the step is not clipped."""
+    """The directions of the matrices whose chunks have arrived."""
 
     def __init__(self, state: TrainingState) -> None:
         self.directions: dict[MuonMatrix, Direction] = {}
@@ -103,13 +135,10 @@ class EarlyDirections:
             for matrix in self._chunk_matrices.get(chunk.index, ())
             if all(piece.chunk.index in self._uses for piece in matrix.pieces)
         ]
-        if not matrices:
-            return []
-        update = plan_update(self._state, list(self._square_sums.values()))
-        if update.gradient_scale < 1:
-            self.directions.clear()
-            return []
-        added = [Direction(self._state, update, m, lambda c: self._uses[c.index]) for m in matrices]
+        added = [
+            Direction(self._state, matrix, lambda c: self._uses[c.index], self._square_sums)
+            for matrix in matrices
+        ]
         self.directions |= zip(matrices, added, strict=True)
         return added
 

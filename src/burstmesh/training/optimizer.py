@@ -37,8 +37,13 @@ CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0}
 """The minimum ratio of `clip_factor` to its previous value, by numerics version.
 
 A factor that is too small adds rounding error to the first step after a gradient spike, while one
-that is too large only adds bits (journal/numerics-version-3.md). From version 4 on it stays 1.
+that is too large only adds bits (journal/numerics-version-3.md). From version 4 on, AdamW's
+stays 1.
 """
+MUON_CLIP_FACTOR_DECAY = 0.998
+"""A spike of 350 steps doubles the quantum (journal/clipped-muon-steps.md)."""
+MIN_FIRST_MUON_CLIP_FACTOR = 1 / 32
+"""Step 1 has no earlier norm that it could exceed, so its factor applies at once, down to this."""
 
 
 @dataclass(frozen=True)
@@ -56,7 +61,7 @@ class Update:
     """The factor by which clipping multiplies the gradient."""
     clip_factor: float
     """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, with its
-    decrease limited by CLIP_FACTOR_DECAYS."""
+    decrease limited by `_get_min_clip_factor`."""
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
     muon_coefficients: Floats
@@ -85,7 +90,7 @@ def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
     run = state.run.get_settings(step)
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
-    clip_factor = max(gradient_scale, state.clip_factor * CLIP_FACTOR_DECAYS[run.numerics_version])
+    clip_factor = max(gradient_scale, _get_min_clip_factor(state))
     learning_rate = get_learning_rate(state.run, step)
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay
@@ -144,6 +149,12 @@ def apply_chunk(
 def finish_update(state: TrainingState, update: Update) -> None:
     state.step = update.step
     state.clip_factor = update.clip_factor
+
+
+def _get_min_clip_factor(state: TrainingState) -> float:
+    if state.run.optimizer.name != "muon":
+        return state.clip_factor * CLIP_FACTOR_DECAYS[state.run.numerics_version]
+    return state.clip_factor * MUON_CLIP_FACTOR_DECAY if state.step else MIN_FIRST_MUON_CLIP_FACTOR
 
 
 def _update_chunk(

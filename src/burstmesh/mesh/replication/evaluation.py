@@ -68,9 +68,8 @@ class Evaluator:
     ) -> None:
         self._square_sums[key] = square_sum
         self._missing_keys.discard(key)
-        if not self._verified.is_last_step_clipped:  # Another clipped step would discard them.
-            chunk = self._layout.chunks[key[0]]
-            self._verified.compute_directions(self._early.add_chunk(chunk, uses, square_sum))
+        chunk = self._layout.chunks[key[0]]
+        self._verified.compute_directions(self._early.add_chunk(chunk, uses, square_sum))
         self._start_preview()
 
     def _start_preview(self) -> None:

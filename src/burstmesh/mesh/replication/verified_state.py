@@ -46,8 +46,6 @@ class VerifiedState:
         self.state = state
         self.header = compute_header(state)
         """The hashes that the chunks have once every submitted job has run."""
-        self.is_last_step_clipped = False
-        """Whether the latest transition that this object has applied was clipped."""
         self._runtime = runtime
         self._chunks = state.layout.chunks
         self._on_corruption = on_corruption
@@ -130,7 +128,6 @@ class VerifiedState:
                 on_done()
 
         self.header = SnapshotHeader.from_transition(transition)
-        self.is_last_step_clipped = transition.update.gradient_scale < 1
         transition.advance_step()
         self._run_pass(apply_chunk, finish_chunk)
 
