@@ -68,3 +68,7 @@ A position in that order needs a scan from the amendment on, again after each st
 
 A worker's arena and budgets are sized for one length. Resizing them in place would touch every budget of a running worker, for an event that
 happens once or twice in a run. Workers are disposable, so the pool replaces them instead.
+
+## The z-loss
+
+`loss.z_loss` is for recipes that have it. It is off by default: it changes the checksums, and its effect on convergence was not measured.

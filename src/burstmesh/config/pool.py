@@ -22,4 +22,8 @@ class PoolConfig(Section, frozen=True, kw_only=True):
     """The compute time of a shard between copies of its boundary values, times the root of the
     threads that a retry can have. `inf` disables them."""
     audit_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.01
-    """The share of shards that are computed again. With 1, sums wait for that."""
+    """The share of shards that are computed again.
+
+    With 1, sums wait for that, so a single faulty host changes no step. That is off because it
+    doubles the work. Turn it on for unreliable hosts. See journal/canary.md.
+    """

@@ -175,7 +175,11 @@ class BatchConfig(Section, frozen=True, kw_only=True):
 
 class LossConfig(Section, frozen=True, kw_only=True):
     z_loss: NonNegativeFloat = 0.0
-    """The coefficient of the squared log partition function. The logged loss excludes it."""
+    """The coefficient of the squared log partition function. The logged loss excludes it.
+
+    It keeps the logits from drifting. It is off because it changes the checksums, and its gain is
+    unmeasured. Turn it on for long runs at a high learning rate. See journal/masks-and-context.md.
+    """
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
