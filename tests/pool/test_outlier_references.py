@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
@@ -58,6 +59,37 @@ def test_a_faulty_host_does_not_set_the_median_of_a_pool_that_begins_late():
     (faulty,) = simulated.machines
     simulated.corruptions[faulty] = scale_values(30)
     simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
+    simulated.add_machine(1)
+    simulated.finish_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+def deliver_chunks(simulated, gradient_indices):
+    """Replace the assignment of the latest step with one of only `gradient_indices`."""
+    step_id, shards = simulated.step_id, simulated.shards
+    simulated.pool.cancel(step_id, shards)
+    simulated.pool.assign(step_id, shards, read_shards(step_id.step, shards), gradient_indices)
+    simulated.wait_until(lambda: len(simulated.sums) == len(gradient_indices))
+    simulated.sums.clear()
+
+
+@pytest.mark.parametrize("first_chunk_count", [1, 2])
+@pytest.mark.parametrize("has_same_step_norms", [False, True])
+def test_a_first_assignment_of_few_chunks_is_no_reference_for_the_others(
+    first_chunk_count, has_same_step_norms
+):
+    """With one chunk it has only a loss, as an assignment of held-out shards has."""
+    simulated = create_pool(2, [2])
+    simulated.start_step()
+    deliver_chunks(simulated, range(first_chunk_count))
+    simulated.start_step()
+    if has_same_step_norms:
+        deliver_chunks(simulated, range(len(simulated.pool.context.chunks)))
+        simulated.assign_shards()
+    (faulty,) = simulated.machines
+    loss_size, corrupt_values = simulated.pool.context.chunks[0].size, scale_values(30)
+    simulated.corruptions[faulty] = lambda v: len(v) > loss_size and corrupt_values(v)
     simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
     simulated.add_machine(1)
     simulated.finish_step()

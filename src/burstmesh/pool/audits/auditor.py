@@ -100,7 +100,8 @@ class Auditor:
         state = self._open.pop(assignment)
         self._shared.norms.assigned_steps.remove(assignment.step)
         if not assignment.undelivered:
-            self._shared.norms.add_medians(assignment.step, state.norms.medians)
+            has_all_chunks = assignment.gradient_indices.bit_count() == len(self._context.chunks)
+            self._shared.norms.add_medians(assignment.step, state.norms.medians, has_all_chunks)
         for audit in state.audits.values():
             audit.original.is_complete = True
             if audit.is_disputed:

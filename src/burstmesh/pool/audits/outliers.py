@@ -78,11 +78,13 @@ class NormHistory:
         return len(self._get_latest(last_step)) > 1
 
     def create_reference(self, step: int) -> NormReference:
-        return NormReference(self._get_latest(step - 1) or self._get_latest(step))
+        return NormReference(self._get_latest(step) | self._get_latest(step - 1))
 
-    def add_medians(self, step: int, medians: dict[int, float]) -> None:
-        self._medians[step] = self._get_latest(step) | medians
-        self._medians = dict(sorted(self._medians.items())[-4:])
+    def add_medians(self, step: int, medians: dict[int, float], has_all_chunks: bool) -> None:
+        """The first medians must be of all chunks, or the others would have no reference."""
+        if has_all_chunks or self.has_gradient_norms(step):
+            self._medians[step] = self._get_latest(step) | medians
+            self._medians = dict(sorted(self._medians.items())[-4:])
 
     def _get_latest(self, last_step: int) -> dict[int, float]:
         steps = [step for step in self._medians if step <= last_step]
