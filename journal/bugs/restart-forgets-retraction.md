@@ -7,5 +7,7 @@
   and does so again if a member's first heartbeat has a higher one. Storing the epochs would not cover an old disk whose evidence returns from another lab.
 - **First attempt.** It counted only current exclusions and suspicions, so a `readmit` before the restart lost the retraction again.
 - **An old or empty disk** names the wrong steps, so the four after the committed step of each member's first heartbeat are retracted too.
+- **Other retractions** record no accusation: those for the peer's own fault, a tie with another lab, or a cancelled outlier's audit. A simulated cut and restart
+  lost one too. So `hosts.json` also lists the last four steps that the lab has retracted for any reason, and a start repeats those that are uncommitted.
 - **Cost.** Those steps, if they are still open, are exchanged again without streaming, even for an old exclusion.
 - **Test.** `tests/simulator/test_retraction.py`.

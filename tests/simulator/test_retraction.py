@@ -9,6 +9,7 @@ from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import Amendment, BatchConfig, OptimizerChange
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
 from burstmesh.testbed.simulator.engine import FakeModel
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -198,6 +199,41 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restart(
     lab.wait_until(lambda: step.epoch > earlier_epoch)
     disk.heal()
     assert lab.finish_run() == ([] if is_readmitted else [lab.worker.host.name])
+
+
+@pytest.mark.parametrize("loses_data", [False, True])
+def test_a_retraction_for_the_peers_own_fault_outlasts_a_restart(loses_data):
+    lab = FaultyLab(2, is_leader=False, is_healthy=True)
+    step = lab.leader.node.steps.get_step(lab.step)
+    disk = lab.wait_for_early_work()
+    names = (lab.peer.name, lab.leader.name)
+    lab.simulation.network.cuts["test"] = {names, names[::-1]}
+    lab.peer.pool.reset()
+    lab.peer.node.doubts.handle_pool_fault("two canary answers differ")
+    lab.world.run_until(lambda: False, 0.1)
+    lab.peer.stop()
+    if loses_data:
+        lab.simulation.checker.record_disk_damage(lab.peer)
+        lab.peer.disk.replace_contents({})
+    lab.peer.start()
+    del lab.simulation.network.cuts["test"]
+    assert not step.epoch and step.is_complete
+    lab.wait_until(lambda: step.epoch or step.is_committed)
+    assert step.epoch
+    disk.heal()
+    assert not lab.finish_run()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no message of the lab arrives")
+def test_a_majority_commits_no_sums_that_a_cut_off_lab_has_retracted():
+    lab = FaultyLab(3, is_leader=False)
+    lab.wait_until(lambda: lab.peer.node.steps.get_step(lab.step).holds.known.released_ids)
+    lab.wait_until(lambda: lab.leader.node.steps.get_step(lab.step).is_complete)
+    links = {(lab.peer.name, other.name) for other in lab.others}
+    lab.simulation.network.cuts["test"] = links | {link[::-1] for link in links}
+    lab.accuse_host(is_verdict=True)
+    assert not lab.leader.node.consensus.proposal
+    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
 def test_a_proposed_step_commits_and_is_logged(caplog):

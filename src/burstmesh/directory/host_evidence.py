@@ -71,7 +71,8 @@ def readmit_host(
 
 def copy_latest_evidence(source: Path, target: Path, copy_directory: Path | None) -> None:
     """Give `target` the evidence with which the peer of `source` would start."""
-    if (evidence := _load_latest_evidence(source, copy_directory)) != HostEvidence():
+    evidence = replace(_load_latest_evidence(source, copy_directory), retracted_steps=())
+    if evidence != HostEvidence():
         _save_evidence(target, evidence)
 
 

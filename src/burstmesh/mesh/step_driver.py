@@ -1,7 +1,7 @@
 """Takes the open steps from their weights, through plans and the all-reduce, to their commit."""
 
 import logging
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
@@ -56,6 +56,8 @@ class StepDriver:
         self._accused_names = ""
         log, membership = context.store.log, context.membership
 
+        self.on_retraction: Callable[[int], None] = lambda step: None
+        """Called with the number of each step whose sums this lab retracts."""
         self.run = replica.state.run
         """The replica's, once all work under other settings has been dropped."""
         self.steps = OpenSteps(
@@ -247,9 +249,16 @@ class StepDriver:
                     "step %d may include a wrong result of host %s", step.number, host_names
                 )
 
+    def repeat_retractions(self, numbers: Collection[int]) -> None:
+        """`numbers` are the steps that this peer's previous process has retracted."""
+        for step in self.steps.list_steps(numbers):
+            self.retract_step(step, "this peer did so before its restart")
+            step.retract_inherited_sums()
+
     def retract_step(self, step: MeshStep, reason: str) -> None:
         """A proposed record may already be chosen, so it keeps its gradient."""
         step.are_own_sums_retracted = True
+        self.on_retraction(step.number)
         if not step.is_retracted:
             logger.warning(
                 "step %d: retracting its sums, since %s; if the leader has already proposed the "

@@ -65,8 +65,11 @@ class PeerCore:
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
         EvidenceReplica(self.node, self.pool.manager, membership.own_member)
         # No member may have heard the previous process's retractions.
-        if host_names := self.pool.manager.ledger.evidence.list_accused_names():
+        ledger = self.pool.manager.ledger
+        self.node.driver.repeat_retractions(ledger.evidence.retracted_steps)
+        if host_names := ledger.evidence.list_accused_names():
             self.handle_pool_accusation(", ".join(host_names), ())
+        self.node.driver.on_retraction = ledger.add_retraction
 
     def describe_wait(self) -> str:
         return describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")

@@ -20,6 +20,8 @@ from burstmesh.transfer.messages import Host, Registration
 INCOMPLETE_REASON = "may have been listed in an unreadable hosts.json"
 _UNLISTED_HOSTS = ""
 _MAX_ACCUSATION_COUNT = 1000
+_MAX_RETRACTION_COUNT = 4
+"""No more steps than this have sums while they are uncommitted."""
 
 
 class Exclusion(msgspec.Struct, frozen=True):
@@ -57,6 +59,8 @@ class HostEvidence(
     """
     audited_steps: dict[str, int] = {}
     """See `SampleRotation`."""
+    retracted_steps: tuple[int, ...] = ()
+    """The latest steps whose sums the peer has retracted. No member may have heard of that."""
     revision: int = 0
     """The number of times that a peer has saved the evidence, when it was loaded."""
     readmissions: dict[str, str] = {}
@@ -75,7 +79,7 @@ class HostEvidence(
 
     def select_accusations(self) -> "HostEvidence":
         """Return the evidence without the fields that change in a healthy pool."""
-        return replace(self, audited_steps={}, revision=0)
+        return replace(self, audited_steps={}, retracted_steps=(), revision=0)
 
     @classmethod
     def create_incomplete(cls) -> "HostEvidence":
@@ -86,11 +90,15 @@ class HostEvidence(
         items = [*self.accusations.items(), *((uuid.uuid4().hex, name) for name in names)]
         return replace(self, accusations=dict(items[-_MAX_ACCUSATION_COUNT:]))
 
+    def record_retractions(self, steps: Collection[int]) -> "HostEvidence":
+        merged = [*(step for step in self.retracted_steps if step not in steps), *steps]
+        return replace(self, retracted_steps=tuple(merged[-_MAX_RETRACTION_COUNT:]))
+
     def merge_copy(self, copy: "HostEvidence") -> "HostEvidence":
         """Return the accusations of both that no later readmission has ended."""
         own, other = self._apply_readmissions(copy), copy._apply_readmissions(self)
         return replace(
-            self,
+            self.record_retractions(copy.retracted_steps),
             exclusions=tuple(dict.fromkeys([*own.exclusions, *other.exclusions])),
             suspicions=tuple(dict.fromkeys([*own.suspicions, *other.suspicions])),
             is_incomplete=own.is_incomplete or other.is_incomplete,
@@ -216,6 +224,10 @@ class EvidenceLedger:
             self._confirmed_machine_ids.clear()
             self._on_accusation(hosts)
         return hosts
+
+    def add_retraction(self, step: int) -> None:
+        self.evidence = self.evidence.record_retractions([step])
+        self._write_evidence()
 
     def add_exclusion(self, exclusion: Exclusion) -> None:
         self._confirmed_machine_ids.clear()
