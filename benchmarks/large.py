@@ -30,7 +30,7 @@ from burstmesh.testbed.worker_events import count_faults, read_events
 
 _SHAPE_KEYS = ("layers", "width", "heads", "ffn_width", "vocab_size", "context_length")
 SHAPES = {
-    "12m": (16, 256, 4, 768, 512, 32),
+    "18m": (23, 256, 4, 768, 512, 32),
     "77m": (24, 512, 8, 1536, 8192, 128),
     "355m": (24, 1024, 16, 3200, 50257, 1024),
     "1.3b": (24, 2048, 16, 6400, 50257, 1024),

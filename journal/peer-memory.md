@@ -55,3 +55,17 @@ A snapshot's download and load were run with spill files only at 12M parameters.
 - **cgroup v1 would kill a process that dirties mapped pages quickly.** It never did, so nothing forces write-back. Version 2 and slow disks are untested.
 - **Three peers would fit in 40 GB of disk.** They needed about 45 GB for three steps.
 - **`plan` needed only the overlap.** It predicts 10.9 s for those four labs, whose median step took 24 s. It omits clipping's larger sums, and the tails under faults.
+
+## A longer context, and a disk full of checkpoints
+
+A tester found both. `peer/budget.py` now sizes each model with one function, at the start and when the pool changes its model.
+
+| Option for a context that grows while the state is in memory | Verdict |
+|---|---|
+| Reserve the workers' whole cap for the verifier | Rejected on paper: a small budget would spill a state that fits |
+| Map a spill file over the state's address | Rejected on paper: it races with the passes that write the state |
+| Execute the peer again | Rejected on paper: the new process may not know an amendment that is not committed yet, and would loop |
+| **Lower the allocator's limit, or else only vote** | Chosen. A worker cap that is too small has the same effect. A committed amendment never keeps a peer from starting |
+
+Spill files are allocated on any thread, and files are removed on the snapshot queue, so a refused spill file cannot wait for space. The peer therefore keeps space free in advance.
+A start first adds up what it could remove, so that a mistyped `--peer-memory` costs no checkpoint.

@@ -40,8 +40,8 @@ def count_spilled_bytes(directory):
 
 @pytest.fixture
 def full_budget(tmp_path):
-    with MemoryBudget(0, 16 * MIB, lambda: tmp_path):
-        yield
+    with MemoryBudget(0, 16 * MIB, lambda: tmp_path) as budget:
+        yield budget
 
 
 def test_only_the_excess_is_spilled_although_no_page_is_touched(tmp_path):
@@ -50,6 +50,17 @@ def test_only_the_excess_is_spilled_although_no_page_is_touched(tmp_path):
         assert retain_buffer(payload := bytes(MIB)) is payload
     assert [str(tmp_path) in get_mapped_path(array) for array in arrays] == [False, False, True]
     assert not arrays[2][::4096].any() and not any(tmp_path.iterdir())
+
+
+def test_the_limit_is_lowered_only_as_far_as_the_state_in_memory_allows(tmp_path):
+    with MemoryBudget(1 << 60, 16 * MIB, lambda: tmp_path) as budget:
+        _state = allocate_state_array(2 * MIB)
+        budget.prepare_versions(4 * MIB, 2)
+        assert not budget.lower_limit(7 * MIB)
+        assert str(tmp_path) not in get_mapped_path(allocate_buffer(MIB))
+        assert budget.lower_limit(9 * MIB) and budget.lower_limit(1 << 60)
+        for array in (allocate_buffer(MIB), allocate_version(4 * MIB)):
+            assert str(tmp_path) in get_mapped_path(array)
 
 
 def test_spilled_buffers_keep_their_bytes_while_their_neighbors_are_freed(tmp_path, full_budget):
@@ -94,3 +105,4 @@ def test_a_full_disk_leaves_the_data_in_memory(tmp_path, full_budget, monkeypatc
     for array in (allocate_state_array(MIB), allocate_buffer(MIB)):
         assert array.size == MIB and str(tmp_path) not in get_mapped_path(array)
     assert caplog.text.count("No space left") == 1
+    assert [full_budget.take_disk_refusal() for _ in range(2)] == [True, False]

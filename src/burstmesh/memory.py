@@ -7,6 +7,7 @@ In a process without a `MemoryBudget`, everything is in memory. See journal/peer
 
 import contextlib
 import ctypes
+import errno
 import logging
 import mmap
 import os
@@ -64,6 +65,7 @@ class MemoryBudget:
         self._slab_offset = 0
         self._freed_ranges: deque[Bytes] = deque()
         self._heap_bytes, self._measured_at = 0, -RECLAIM_INTERVAL_S
+        self._has_disk_refused = False
         self._logged_messages: set[str] = set()
         self._closed = threading.Event()
         self._reclaimer = threading.Thread(target=self._reclaim_pages, name="spill", daemon=True)
@@ -86,6 +88,26 @@ class MemoryBudget:
                 return False
             self._heap_bytes += byte_count
         return True
+
+    def lower_limit(self, limit_bytes: int) -> bool:
+        """Return False, and keep the limit, if the state in memory exceeds `limit_bytes`.
+
+        Buffers give way within about a step, but an array of the state cannot move.
+        """
+        if limit_bytes >= self._limit_bytes:
+            return True
+        with self._state_lock, self._lock:
+            for spares in self._spares.values():
+                spares.clear()
+            if sum(map(len, self._resident)) > limit_bytes:
+                return False
+            self._limit_bytes = limit_bytes
+        return True
+
+    def take_disk_refusal(self) -> bool:
+        """Return whether a full disk has refused a spill file since the last call."""
+        has_refused, self._has_disk_refused = self._has_disk_refused, False
+        return has_refused
 
     def add_resident(self, mapping: mmap.mmap) -> mmap.mmap:
         with self._lock:
@@ -138,6 +160,7 @@ class MemoryBudget:
                 mapping = mmap.mmap(descriptor, byte_count)
                 on_error.pop_all()
         except OSError as error:
+            self._has_disk_refused |= error.errno in (errno.ENOSPC, errno.EDQUOT)
             self._log_once(f"exceeding the memory budget: no spill file: {error.strerror}")
             return None
         self._log_once(f"the memory budget is full; further data is streamed from {directory}")

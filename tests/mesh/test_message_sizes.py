@@ -15,7 +15,7 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.messages import ApprovalReport, Heartbeat, ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.repair import decode_records
-from burstmesh.peer.process import MAX_MESSAGE_BYTES
+from burstmesh.peer.mesh_protocol import MAX_MESSAGE_BYTES
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import StoredRun
 from burstmesh.training.record import extend_fingerprint

@@ -32,8 +32,8 @@ main()
 NEW_INSTALLATION = f"""#!{sys.executable}
 import burstmesh.version
 burstmesh.version.get_version = lambda: "99.0"
-import burstmesh.peer.process
-burstmesh.peer.process.MESH_PROTOCOL_VERSION += 1
+import burstmesh.peer.mesh_protocol
+burstmesh.peer.mesh_protocol.MESH_PROTOCOL_VERSION += 1
 from burstmesh.cli.main import main
 main()
 """

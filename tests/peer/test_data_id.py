@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from burstmesh.peer.process import Peer, PeerOptions
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, get_vote_digest_path
 from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
@@ -27,7 +27,7 @@ def directory(tmp_path):
 
 
 def is_vote_current(directory):
-    return Peer(directory, PeerOptions())._vote_file.is_current
+    return OpenedPeer(directory, PeerOptions()).vote_file.is_current
 
 
 @contextmanager
@@ -82,9 +82,9 @@ def test_digest_without_a_data_id_is_void(directory):
 def test_failed_write_is_repeated(directory):
     shutil.rmtree(get_vote_digest_path(directory))
     with fail_data_id_writes(directory, OSError(errno.ENOSPC, "full")):
-        peer = Peer(directory, PeerOptions())
-    peer._vote_file.write(peer._vote_file.stored_state)
-    peer._digests.repeat_failed_copies()
+        peer = OpenedPeer(directory, PeerOptions())
+    peer.vote_file.write(peer.vote_file.stored_state)
+    peer.digests.repeat_failed_copies()
     assert is_vote_current(directory)
 
 

@@ -14,7 +14,7 @@ from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.directory.upgrades import load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.net.revocation_file import load_revocations
-from burstmesh.peer.process import Peer, PeerOptions
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
 from burstmesh.pool.evidence import HostEvidence
 from burstmesh.storage.reader import read_steps
@@ -103,7 +103,7 @@ def test_start_names_an_unreadable_file(copy, monkeypatch, name):
     assert (copy / name).exists()
     fail_path_method(monkeypatch, "open", copy / name)
     with pytest.raises(InputError, match=f"{name}.*{os.strerror(errno.EIO)}"):
-        Peer(copy, PeerOptions())
+        OpenedPeer(copy, PeerOptions())
 
 
 @pytest.mark.parametrize(

@@ -48,7 +48,7 @@ def test_start_retries_failed_directory_fsync(tmp_path, monkeypatch, caplog):
 
 
 def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(process, "Peer", Mock(side_effect=InputError("lock acquired")))
+    monkeypatch.setattr(process, "OpenedPeer", Mock(side_effect=InputError("lock acquired")))
     inject_error_once(monkeypatch, "open", errno.ENOSPC)
     with pytest.raises(InputError, match="lock acquired"):
         process.run_peer(tmp_path, process.PeerOptions())

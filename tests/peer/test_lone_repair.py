@@ -14,7 +14,7 @@ from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.mesh.consensus.voter import decode_vote_state
-from burstmesh.peer.process import Peer, PeerOptions
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.reference.verify import verify_directory
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.log_entries import scan_entries
@@ -135,7 +135,7 @@ def test_start_repairs_either_log_from_the_other(directory, original, name):
         corrupt_record(directory, step, [name])
     assert list_checksums(directory) == list_checksums(original)
     assert f"the file {name} is corrupt" in list_defects(directory)[0]
-    Peer(directory, PeerOptions())
+    OpenedPeer(directory, PeerOptions())
     assert not list_defects(directory)
 
 
@@ -155,7 +155,7 @@ def test_member_without_a_record_names_a_fork_that_works(directory, original, tm
 def test_empty_copy_does_not_stay_open(tmp_path):
     """A descriptor for writing would prevent a read-only remount."""
     (directory,) = (peer.directory for peer in create_mesh(tmp_path, [1]).peers)
-    _peer = Peer(directory, PeerOptions())
+    _peer = OpenedPeer(directory, PeerOptions())
     assert (path := directory / "data/log-copy").exists()
     assert str(path) not in map(os.path.realpath, Path("/proc/self/fd").iterdir())
 

@@ -10,7 +10,7 @@ from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
-from burstmesh.peer.process import Peer, PeerOptions
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.storage.reader import read_steps
 from tests.peer.test_approvals import approve_list
 from tests.support.member_histories import STORED_PORTS, extract_histories
@@ -40,7 +40,7 @@ def test_founder_that_lacks_the_change_of_members_confirms_no_withdrawal(peers, 
 
 def test_founder_uses_the_later_members_that_its_machine_still_has(peers, tmp_path):
     founder, joiner, _ = peers
-    Peer(tmp_path / "grown/a", PeerOptions())
+    OpenedPeer(tmp_path / "grown/a", PeerOptions())
     with socket.socket() as second, socket.socket() as third:
         # After its catch-up, the founder may dial the committed addresses.
         for reservation, port in zip((second, third), STORED_PORTS[1:], strict=True):
@@ -64,7 +64,7 @@ def test_founder_that_has_trained_alone_does_not_rejoin(peers):
         pass
     shutil.copy(joiner.directory / "members.toml", founder.directory)
     with pytest.raises(InputError, match="has trained apart from those members"):
-        Peer(founder.directory, PeerOptions())
+        OpenedPeer(founder.directory, PeerOptions())
 
     shutil.rmtree(founder.directory / "data")
     with run_peers(peers, until_step=LAST_STEP + 1):

@@ -39,10 +39,14 @@ def estimate_task_bytes(engine: Engine, plan: MemoryPlan) -> int:
     return engine.base_bytes + unplanned_bytes + min(plan.arena_bytes, arena_bytes)
 
 
-def create_memory_budget(path: Path, budget_bytes: int, reserved_bytes: int) -> MemoryBudget:
+def get_allocator_limit(budget_bytes: int, reserved_bytes: int) -> int:
     """`reserved_bytes` of `budget_bytes` are for what no spill file can hold."""
+    return budget_bytes - reserved_bytes - get_window_bytes(budget_bytes)
+
+
+def create_memory_budget(path: Path, budget_bytes: int, reserved_bytes: int) -> MemoryBudget:
     window_bytes = get_window_bytes(budget_bytes)
-    limit_bytes = budget_bytes - reserved_bytes - window_bytes
+    limit_bytes = get_allocator_limit(budget_bytes, reserved_bytes)
     return MemoryBudget(limit_bytes, window_bytes, lambda: find_spill_directory(path))
 
 

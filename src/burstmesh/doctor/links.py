@@ -21,7 +21,7 @@ from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
-from burstmesh.peer.process import build_mesh_protocol
+from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.storage.identity import RunIdentity
 

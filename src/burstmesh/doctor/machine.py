@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members, parse_address
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
@@ -25,7 +26,7 @@ from burstmesh.errors import InputError
 from burstmesh.launch.caps import select_enforcement
 from burstmesh.model.engines import create_engine
 from burstmesh.net.sockets import open_listener
-from burstmesh.peer.memory_use import estimate_peer_memory, select_peer_budget
+from burstmesh.peer.budget import PeerBudget
 from burstmesh.peer.startup_checks import (
     explain_missing_corpus,
     find_own_member,
@@ -124,17 +125,12 @@ class MachineChecks:
 
     def _check_memory(self) -> Iterator[Finding]:
         launcher, limit_bytes = self.config.launcher, get_memory_limit_bytes()
-        run = load_amended_run(self.directory)
         # `_check_caps` reports a cap that is too small.
         cap_bytes = max(launcher.memory_cap_bytes, get_smallest_cap(self.run, self.engine))
         plan = plan_memory(self.run, self.engine, cap_bytes)
-        memory = estimate_peer_memory(
-            run, self.engine, plan, len(self.members), self._local_count > 0
-        )
-        budget_bytes = select_peer_budget(
-            None if self._is_running else self.directory, memory, None, self._local_count
-        )
-        self._spilled_bytes = memory.get_spilled_bytes(budget_bytes)
+        config = replace(self.config, pool=replace(self.config.pool, workers=self._worker_count))
+        budget = PeerBudget(self.directory, config, self.run, self.engine, plan, len(self.members))
+        memory, self._spilled_bytes = budget.sizing.memory, budget.sizing.spilled_bytes
         worker_bytes = self._local_count * launcher.memory_cap_bytes
         text = (
             f"of {_format_size(limit_bytes)}, the peer needs about "

@@ -1,9 +1,6 @@
 """A peer's peak memory, for its start, `plan` and `doctor`. See journal/peer-memory.md."""
 
 import math
-import shutil
-from functools import partial
-from pathlib import Path
 
 import msgspec
 
@@ -11,14 +8,11 @@ from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import format_size
 from burstmesh.directory import memory_budget
 from burstmesh.errors import InputError
-from burstmesh.launch.host_plan import count_versions
-from burstmesh.memory import MemoryBudget
 from burstmesh.mesh.replication.verified_state import DIRECTION_QUEUE_COUNT, QUEUE_COUNT
 from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.stage import Engine
-from burstmesh.runtime import Runtime
 from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
-from burstmesh.training.state import TrainingState, list_state_bytes
+from burstmesh.training.state import list_state_bytes
 from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offsets
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.arena import ArenaSizes
@@ -59,10 +53,10 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
         excess_bytes = max(0, self.total_bytes + spare_bytes - budget_bytes)
         return min(excess_bytes, self.total_bytes - self.reserved_bytes)
 
-    def check_budget(self, budget_bytes: int) -> None:
+    def check_budget(self, budget_bytes: int, subject: str = "this model") -> None:
         if budget_bytes < self.min_budget_bytes:
             raise InputError(
-                f"the peer's memory budget of {format_size(budget_bytes)} is too small: this model "
+                f"the peer's memory budget of {format_size(budget_bytes)} is too small: {subject} "
                 f"needs at least {math.ceil(self.min_budget_bytes / (1 << 20))}MiB; raise "
                 "--peer-memory, or the limit of the peer's cgroup"
             )
@@ -103,44 +97,3 @@ def estimate_peer_memory(
         verifier_bytes=memory_budget.estimate_task_bytes(engine, plan)
         + min(plan.sum_bytes, sum_bytes),
     )
-
-
-def select_peer_budget(
-    directory: Path | None,
-    memory: PeerMemory,
-    requested_bytes: int | None,
-    local_worker_count: int,
-) -> int:
-    """Return the budget of the peer and its verifier, or raise InputError if they cannot run.
-
-    The free disk space is checked only if `directory` is given.
-    """
-    limit_bytes = memory_budget.get_memory_limit_bytes()
-    budget_bytes = limit_bytes if requested_bytes is None else min(requested_bytes, limit_bytes)
-    memory.check_budget(budget_bytes)
-    if directory:
-        _check_spill_space(directory, memory, budget_bytes)
-    if requested_bytes is None:  # A local worker needs about as much as the verifier.
-        budget_bytes -= local_worker_count * memory.verifier_bytes
-    return max(budget_bytes, memory.min_budget_bytes)
-
-
-def prepare_versions(
-    runtime: Runtime, budget: MemoryBudget, run: RunConfig, state: TrainingState
-) -> None:
-    """A virtual machine's first touch of a page is slow, so do it while the pool fills."""
-    if not state.versions and count_versions(run, state.step + 1) > 1:
-        byte_count = list_version_offsets(state.layout, run.precision)[-1]
-        job = partial(budget.prepare_versions, byte_count, STORED_VERSION_COUNT + 1)
-        runtime.submit("versions", job, lambda _: None)
-
-
-def _check_spill_space(directory: Path, memory: PeerMemory, budget_bytes: int) -> None:
-    spilled_bytes = memory.get_spilled_bytes(budget_bytes)
-    path = memory_budget.find_spill_directory(directory)
-    if spilled_bytes and spilled_bytes > (free_bytes := shutil.disk_usage(path).free):
-        raise InputError(
-            f"the peer needs {format_size(spilled_bytes)} of spill files beyond its memory budget "
-            f"of {format_size(budget_bytes)}, but {path} has room for {format_size(free_bytes)}; "
-            "free space, or raise --peer-memory or the limit of the peer's cgroup"
-        )

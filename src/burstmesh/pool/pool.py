@@ -427,7 +427,7 @@ class Pool:
         try:
             context.plan, compute_canary = self._prepare_model(context.run, numbers[0])
         except InputError as error:
-            context.plan_error = f"{error}; raise launcher.worker_memory in peer.toml"
+            context.plan_error = str(error)
             manager.launches.show_error("this lab only votes", context.plan_error)
         manager.launches.last_error = context.plan_error
         for worker in list(manager.connected.values()):

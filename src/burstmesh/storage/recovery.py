@@ -26,7 +26,7 @@ from burstmesh.storage.log import (
 )
 from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
 from burstmesh.storage.lone_member import LostStepError, find_voted_entry, has_other_members
-from burstmesh.storage.snapshots import PREFIX, CorruptSnapshotError, compute_header
+from burstmesh.storage.snapshots import CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VOTE_FILE_NAMES, read_stored_vote_state
@@ -83,17 +83,11 @@ def recover_store(
             directory.remove(COPY_NAME)
     except DiskFullError:
         if member_count is not None:
-            _free_space(open_store(), directory)
+            store = open_store()
+            free_space(store, find_verified_snapshot(store, directory))
         raise
     _complete_snapshots(store)
     return store, restored
-
-
-def _free_space(store: Store, directory: Directory) -> None:
-    snapshot_step = find_verified_snapshot(store)
-    if snapshot_step in store.snapshots.list_steps():
-        directory.sync(f"{PREFIX}{snapshot_step}")  # Its name may not be durable yet.
-    free_space(store, snapshot_step)
 
 
 def _repair_files(store: Store, directory: Directory) -> None:

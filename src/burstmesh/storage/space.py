@@ -2,11 +2,12 @@
 
 import contextlib
 import logging
-from collections.abc import Container
+from collections.abc import Callable, Container
 
-from burstmesh.storage.files import DiskFullError
+from burstmesh.storage import gradients
+from burstmesh.storage.files import Directory, DiskFullError
 from burstmesh.storage.log_entries import StoredData
-from burstmesh.storage.snapshots import PARTIAL_PREFIX
+from burstmesh.storage.snapshots import CHECKPOINT_PREFIX, PARTIAL_PREFIX, PREFIX
 from burstmesh.storage.store import Store
 
 logger = logging.getLogger(__name__)
@@ -37,16 +38,41 @@ def free_space(
     )
 
 
-def find_verified_snapshot(store: Store) -> int:
+def free_needed_space(
+    store: Store, directory: Directory, count_missing_bytes: Callable[[], int]
+) -> None:
+    """Remove files before a start until no byte is missing, but none if too few can be removed."""
+    snapshot_step = find_verified_snapshot(store, directory)
+    if count_missing_bytes() <= _count_removable_bytes(store, directory, snapshot_step):
+        while count_missing_bytes() and free_space(store, snapshot_step):
+            pass
+
+
+def find_verified_snapshot(store: Store, directory: Directory) -> int:
     """Return the latest intact snapshot whose log entry is certain to be durable, or 0."""
     for step in reversed(store.snapshots.list_all_steps()):
         entry = store.log.read_entry(step)
         # Only a fetched snapshot is stored before its entry.
         if entry and (step < store.log.head.step or entry.stored_data == StoredData.GRADIENT):
             if store.read_snapshot_record(step) and store.is_snapshot_intact(step):
+                if step in store.snapshots.list_steps():
+                    directory.sync(f"{PREFIX}{step}")  # Its name may not be durable yet.
                 return step
             store.mark_corrupt(step)
     return 0
+
+
+def _count_removable_bytes(store: Store, directory: Directory, snapshot_step: int) -> int:
+    snapshots = store.snapshots
+    names = [f"{PARTIAL_PREFIX}{step}" for step in snapshots.list_steps(PARTIAL_PREFIX)]
+    names += [f"{gradients.PREFIX}{s}" for s in store.gradients.list_steps() if s <= snapshot_step]
+    names += [
+        f"{prefix}{step}"
+        for prefix in (PREFIX, CHECKPOINT_PREFIX)
+        for step in snapshots.list_steps(prefix)
+        if step < snapshot_step and not store.is_permanent_step(step)
+    ]
+    return sum(map(directory.get_size, names))
 
 
 def _prune_files(store: Store, snapshot_step: int) -> bool:

@@ -32,7 +32,8 @@ def start_peer(
 ) -> None:
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
-        from burstmesh.peer.process import PeerOptions, run_peer
+        from burstmesh.peer.opened_peer import PeerOptions
+        from burstmesh.peer.process import run_peer
         from burstmesh.worker.allocator import use_single_heap
 
         use_single_heap()  # Sums are received, added and finished on three different threads.

@@ -49,6 +49,7 @@ class Retention:
         self._store = store
         self._interval_steps = interval_steps
         self._writing_steps: list[int] = []
+        self._removal_count = 0
         self._pins: dict[str, tuple[int, float]] = {}
         self._suspended_gradients: set[int] = set()
         self._suspended_snapshots: set[int] = set()
@@ -68,6 +69,11 @@ class Retention:
     @property
     def is_writing(self) -> bool:
         return bool(self._writing_steps)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no snapshot is being written or fetched, and no removal is in progress."""
+        return not (self.is_writing or self.download_step or self._removal_count)
 
     @property
     def first_offered_gradient_step(self) -> int:
@@ -225,7 +231,7 @@ class Retention:
         self.prune(snapshot_step)
 
     def free_space(self) -> None:
-        """Make room for a write of the DiskQueue, which calls this again until it succeeds."""
+        """Make room for a write or a spill file. The caller repeats this until there is enough."""
         if self.is_writing and not self._is_snapshot_queued:
             self.prune()  # That snapshot either lets more be pruned, or fails and frees space.
         else:
@@ -304,14 +310,17 @@ class Retention:
         on_done: Callable[[bool], None] = lambda _: None,
     ) -> None:
         def finish_removal(has_removed_files: bool | None) -> None:
+            self._removal_count -= 1
             self._runtime.submit("disk", self._store.archive_log, lambda _: None)
             self._scrub_files()
             on_done(bool(has_removed_files))
 
         def handle_error(error: Exception) -> None:
+            self._removal_count -= 1
             _warn_of_disk_error("not pruning yet", error)
             on_done(False)
 
+        self._removal_count += 1
         self._runtime.submit("snapshot", remove_files, finish_removal, handle_error)
 
 

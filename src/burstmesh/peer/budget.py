@@ -1,0 +1,182 @@
+"""Holds a peer and its verifier to one memory budget, for each model that its run has."""
+
+import contextlib
+import logging
+import shutil
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from burstmesh.config.peer import PeerConfig
+from burstmesh.config.run import RunConfig
+from burstmesh.config.sizes import format_size
+from burstmesh.directory import memory_budget
+from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.startup import retry_disk_operation
+from burstmesh.errors import InputError
+from burstmesh.launch.host_plan import count_versions
+from burstmesh.memory import SLAB_BYTES
+from burstmesh.model.engines import create_engine
+from burstmesh.model.stage import Engine
+from burstmesh.peer.memory_use import PeerMemory, estimate_peer_memory
+from burstmesh.runtime import Runtime
+from burstmesh.storage.reader import find_data
+from burstmesh.storage.space import free_needed_space
+from burstmesh.storage.store import Store
+from burstmesh.training.state import TrainingState
+from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offsets
+from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.worker.amended_plans import plan_step_memory
+
+_HEADROOM_SHARE = 0.5
+"""A running peer keeps this share of the expected spill files free, since their size varies."""
+
+logger = logging.getLogger(__name__)
+
+
+class ModelSizing(NamedTuple):
+    plan: MemoryPlan
+    """That of the workers and the verifier."""
+    memory: PeerMemory
+    budget_bytes: int
+    """Of the peer and its verifier."""
+
+    @property
+    def spilled_bytes(self) -> int:
+        return self.memory.get_spilled_bytes(self.budget_bytes)
+
+    @property
+    def limit_bytes(self) -> int:
+        return memory_budget.get_allocator_limit(self.budget_bytes, self.memory.reserved_bytes)
+
+
+class PeerBudget:
+    def __init__(
+        self,
+        directory: Path,
+        config: PeerConfig,
+        run: RunConfig,
+        engine: Engine,
+        plan: MemoryPlan,
+        member_count: int,
+        requested_bytes: int | None = None,
+    ) -> None:
+        """`engine` and `plan` are those of `run.model`.
+
+        Raise InputError if a model of `run` does not fit, unless its amendment is committed. A peer
+        must be able to start and to vote, whatever the others have committed.
+        """
+        self._directory, self._config, self._run = directory, config, run
+        self._engine, self._plan, self._member_count = engine, plan, member_count
+        self._requested_bytes = requested_bytes
+        committed = replace(run, amendments=())
+        with contextlib.suppress(InputError, OSError):  # Recovery reports or repairs that.
+            committed = replace(run, amendments=read_committed_amendments(directory).amendments)
+        known = {(a.from_step, a.model) for a in committed.amendments}
+        steps = [a.from_step for a in run.amendments if (a.from_step, a.model) not in known]
+        # The longest context is first, so that an error names a budget that is enough for all.
+        steps = sorted([0, *steps], key=lambda step: -run.get_settings(step).model.context_length)
+        sizings = [self._size_model(run, step) for step in steps]
+        for step in (0, *(a.from_step for a in committed.amendments if a.model)):
+            with contextlib.suppress(InputError):
+                sizings.append(self._size_model(committed, step))
+        self.sizing = min(sizings, key=_rank_sizing)
+        """That of the known model which leaves the least memory."""
+        self.allocator = memory_budget.create_memory_budget(
+            directory, self.sizing.budget_bytes, self.sizing.memory.reserved_bytes
+        )
+
+    def admit_model(self, run: RunConfig, step: int) -> MemoryPlan:
+        """Make room for the model of `step`, and return its plan. Raise InputError without room."""
+        sizing = self._size_model(run, step)
+        if not self.allocator.lower_limit(sizing.limit_bytes):
+            raise InputError(
+                f"{_describe_model(run, step)}: the peer's memory budget of "
+                f"{format_size(sizing.budget_bytes)} cannot hold its verifier beside the state "
+                "that is in memory; restart the peer, which then streams more from its disk"
+            )
+        self.sizing = min(self.sizing, sizing, key=_rank_sizing)
+        return sizing.plan
+
+    def claim_spill_space(self) -> None:
+        """Give up checkpoints for the spill files. Raise InputError if that would not be enough."""
+        spilled_bytes = self.sizing.spilled_bytes
+        if spilled_bytes and self._count_missing_bytes(spilled_bytes):
+            logger.warning("the disk lacks room for the spill files; looking for old checkpoints")
+            retry_disk_operation(partial(self._remove_files, spilled_bytes))
+        if spilled_bytes and (missing_bytes := self._count_missing_bytes(spilled_bytes)):
+            raise InputError(
+                f"the peer needs {format_size(spilled_bytes)} of spill files beyond its memory "
+                f"budget of {format_size(self.sizing.budget_bytes)}, but "
+                f"{memory_budget.find_spill_directory(self._directory)} has room for "
+                f"{format_size(spilled_bytes - missing_bytes)}; "
+                "free space, or raise --peer-memory or the limit of the peer's cgroup"
+            )
+
+    def poll_disk_shortage(self) -> bool:
+        """Return whether the running peer should give up files for its spill files."""
+        if self.allocator.take_disk_refusal():
+            return True
+        memory, spilled_bytes = self.sizing.memory, self.sizing.spilled_bytes
+        # No file can be removed while a snapshot is written, so its space must be free before.
+        snapshot_bytes = memory.state_bytes + memory.versions_bytes
+        headroom_bytes = round(_HEADROOM_SHARE * spilled_bytes) + 2 * SLAB_BYTES + snapshot_bytes
+        return bool(spilled_bytes and self._count_missing_bytes(headroom_bytes))
+
+    def prepare_versions(self, runtime: Runtime, run: RunConfig, state: TrainingState) -> None:
+        """A virtual machine's first touch of a page is slow, so do it while the pool fills."""
+        if not state.versions and count_versions(run, state.step + 1) > 1:
+            byte_count = list_version_offsets(state.layout, run.precision)[-1]
+            job = partial(self.allocator.prepare_versions, byte_count, STORED_VERSION_COUNT + 1)
+            runtime.submit("versions", job, lambda _: None)
+
+    def _size_model(self, run: RunConfig, step: int) -> ModelSizing:
+        """Raise InputError if the workers' cap or the budget is too small at `step`."""
+        launcher, engine, plan = self._config.launcher, self._engine, self._plan
+        if is_amended := run.get_settings(step).model != self._run.model:
+            try:
+                plan = plan_step_memory(run, step, launcher.memory_cap_bytes)
+            except InputError as error:
+                raise InputError(f"{error}; raise launcher.worker_memory in peer.toml") from None
+            engine = create_engine(run.apply_model_amendments(step))
+        local_count = self._config.pool.workers if launcher.kind == "local" else 0
+        memory = estimate_peer_memory(run, engine, plan, self._member_count, local_count > 0)
+        budget_bytes = memory_budget.get_memory_limit_bytes()
+        if self._requested_bytes is not None:
+            budget_bytes = min(budget_bytes, self._requested_bytes)
+        memory.check_budget(
+            budget_bytes, _describe_model(run, step) if is_amended else "this model"
+        )
+        if self._requested_bytes is None:  # A local worker needs about as much as the verifier.
+            budget_bytes -= local_count * memory.verifier_bytes
+        return ModelSizing(plan, memory, max(budget_bytes, memory.min_budget_bytes))
+
+    def _count_missing_bytes(self, needed_bytes: int) -> int:
+        with contextlib.suppress(OSError):  # The next write reports a failing disk.
+            path = memory_budget.find_spill_directory(self._directory)
+            return max(0, needed_bytes - shutil.disk_usage(path).free)
+        return 0
+
+    def _remove_files(self, needed_bytes: int) -> None:
+        if found := find_data(self._directory):
+            directory, identity = found
+            store = Store(
+                directory,
+                identity.run,
+                self._engine.layout,
+                identity.fingerprint,
+                self._config.storage.keep_interval_steps,
+                identity.fork_id,
+                identity.founding_step,
+            )
+            free_needed_space(store, directory, partial(self._count_missing_bytes, needed_bytes))
+
+
+def _rank_sizing(sizing: ModelSizing) -> tuple[int, int]:
+    return sizing.limit_bytes, -sizing.spilled_bytes
+
+
+def _describe_model(run: RunConfig, step: int) -> str:
+    return f"model.context_length = {run.get_settings(step).model.context_length} at step {step}"

@@ -1,0 +1,47 @@
+"""The handshake and the limits of a link between two members."""
+
+from functools import partial
+
+import msgspec
+
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    compact_certificate,
+)
+from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.messages import MeshMessage
+from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
+from burstmesh.model.layout import Layout
+from burstmesh.net.frames import WireProtocol
+from burstmesh.storage.identity import RunIdentity
+from burstmesh.storage.snapshots import list_chunk_bytes
+from burstmesh.training.record import hash_bytes
+
+MESH_PROTOCOL_VERSION = 5
+LINK_TIMEOUT_S = 20.0
+MAX_MESSAGE_BYTES = 1 << 24
+
+
+def hash_founders(founders: Members) -> bytes:
+    founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in founders)
+    return hash_bytes(msgspec.json.encode(founder_keys))
+
+
+def build_mesh_protocol(identity: RunIdentity, founders: Members, layout: Layout) -> WireProtocol:
+    fields = {
+        "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
+        **identity.fields,
+        "fork_id": identity.fork_id,
+        FOUNDERS_FILE_NAME: hash_founders(founders).hex(),
+    }
+    largest_chunk_bytes = max(list_chunk_bytes(identity.run, layout))
+    return WireProtocol(
+        "mesh",
+        MeshMessage,
+        max_payload_bytes=max(largest_chunk_bytes, MAX_MESSAGE_BYTES),
+        max_message_bytes=MAX_MESSAGE_BYTES,
+        fields=fields,
+        timeout_s=LINK_TIMEOUT_S,
+        sample=encode_handshake_sample(identity.run),
+        compare_sample=partial(compare_handshake_sample, identity.run),
+    )

@@ -1,0 +1,110 @@
+"""How a running peer launches its workers and its verifier, and what it tells them and pilots."""
+
+from collections.abc import Callable
+from functools import partial
+
+from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.members import (
+    format_address,
+    parse_address,
+)
+from burstmesh.config.run import RunConfig
+from burstmesh.directory.host_evidence import open_evidence
+from burstmesh.launch.credential_renewer import CredentialRenewer
+from burstmesh.launch.host_plan import create_host_plan
+from burstmesh.launch.launcher import build_worker_environment
+from burstmesh.launch.local_launcher import create_launcher
+from burstmesh.launch.pilot_link import PilotServer
+from burstmesh.launch.verifier_launcher import VerifierLauncher
+from burstmesh.mesh.node import MeshNode
+from burstmesh.net.identity import (
+    issue_worker_token,
+    renew_worker_certificate,
+)
+from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.transport import Transport
+from burstmesh.peer.core import PoolSetup
+from burstmesh.peer.opened_peer import OpenedPeer
+from burstmesh.peer.startup_checks import (
+    find_own_member,
+)
+from burstmesh.peer.vote_digest import (
+    find_digest_directory,
+)
+from burstmesh.pool.audits.canary import ComputeCanary
+from burstmesh.pool.pool import PeerCompute, Pool
+from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from burstmesh.worker.canary import create_canary_function
+
+
+class WorkerAccess:
+    def __init__(
+        self, runtime: AsyncioRuntime, opened: OpenedPeer, transport: Transport, own_address: str
+    ) -> None:
+        """`own_address` is the one at which `transport` listens."""
+        self.pilots = PilotServer()
+        self.pinned_members = opened.membership.pinned_members
+        self._runtime, self._opened, self._transport = runtime, opened, transport
+        host, port = parse_address(own_address)
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+        self._local_address = format_address(host, port)
+        self._launcher_config = opened.config.launcher.resolve_paths(opened.directory)
+
+    def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
+        """`submit_write` takes the arguments of `DiskQueue.submit`."""
+        runtime, opened, pool_config = self._runtime, self._opened, self._opened.config.pool
+        return PoolSetup(
+            pool_config,
+            opened.memory_plan,
+            create_launcher(
+                runtime, self._launcher_config, self._create_environment, pool_config.workers
+            ),
+            LinuxSharedMemory(),
+            PeerCompute(
+                VerifierLauncher(runtime, partial(self._create_environment, is_verifier=True)),
+                create_canary_function(opened.run, opened.memory_plan),
+                self._prepare_model,
+            ),
+            open_evidence(
+                opened.directory,
+                submit_write,
+                partial(find_digest_directory, opened.directory),
+                opened.digests.write_copy,
+            ),
+        )
+
+    def start_credential_renewal(self) -> None:
+        if self._launcher_config.credential_file:
+            renewer = CredentialRenewer(self._launcher_config, self._opened.credential)
+            renewer.start(self._runtime, lambda: self._transport.revocations)
+
+    def update_pilots(self, node: MeshNode, pool: Pool) -> None:
+        opened = self._opened
+        self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
+        self.release_pilots(node)
+        fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
+        self.pilots.announce_host_plan(create_host_plan(*fields))
+
+    def release_pilots(self, node: MeshNode) -> None:
+        """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
+        if node.completion.is_confirmed:
+            self.pilots.announce_finished_run()
+
+    def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
+        plan = self._opened.budget.admit_model(run, step)
+        return plan, create_canary_function(run.apply_model_amendments(step), plan)
+
+    def _create_environment(self, worker_id: str, is_verifier: bool = False) -> dict[str, str]:
+        opened, address = self._opened, self._local_address
+        launcher = LauncherConfig() if is_verifier else opened.config.launcher
+        if launcher.kind != "local":
+            own_member = find_own_member(opened.directory, opened.credential, self.pinned_members)
+            address = own_member.address or address
+        token = issue_worker_token(
+            opened.credential,
+            worker_id,
+            generation=self._transport.revocations.generation,
+            fork_id=opened.stored.identity.fork_id,
+        )
+        return build_worker_environment(launcher.peer_address or address, token, worker_id)
