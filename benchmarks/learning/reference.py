@@ -20,8 +20,8 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.reader import create_initial_state
-from burstmesh.training import versions
 from burstmesh.training.record import ChainHead
+from burstmesh.training.versions import WeightVersion
 
 VOCAB_SIZE = 2048
 SHAPES = {
@@ -71,8 +71,15 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
 def run_trial(directory: Path, trial: Trial) -> None:
     """Append the result to results.jsonl in `directory`, which holds the corpus."""
     if trial.prediction != 1:  # No setting selects this, and the process ends afterward.
-        versions.predict_weights = lambda previous_weights, weights: (
-            weights + trial.prediction * (weights - previous_weights)
+        predict_buffer = WeightVersion.predict_buffer
+        WeightVersion.predict_buffer = lambda version, chunk, previous, weights, exponents: (
+            predict_buffer(
+                version,
+                chunk,
+                weights - trial.prediction * (weights - previous),
+                weights,
+                exponents,
+            )
         )
     start_time, records, byte_count = time.monotonic(), [], 0
     with tempfile.TemporaryDirectory() as name:

@@ -1,4 +1,4 @@
-"""The quantum exponents are in no checksum, so their reference hashes must not come from memory."""
+"""The quantum exponents are in no checksum, so their reference copies must not come from memory."""
 
 from types import SimpleNamespace
 

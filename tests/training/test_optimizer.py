@@ -11,7 +11,8 @@ from burstmesh.model.weights import get_weight_bytes, view_weights
 from burstmesh.training import optimizer
 from burstmesh.training.fixed_point import finish_chunk, quantize_gradient
 from burstmesh.training.schedule import get_bias_correction, get_learning_rate
-from burstmesh.training.state import TrainingState, encode_weights
+from burstmesh.training.state import TrainingState
+from burstmesh.training.versions import encode_weights
 from tests.support.numerics import create_run
 
 TIED = TensorSpec("tied", (37, 50))

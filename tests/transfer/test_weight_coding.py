@@ -4,18 +4,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from burstmesh.transfer.weight_coding import apply_delta, replace_and_encode
+from burstmesh.transfer.weight_coding import apply_delta, encode_delta
 
 VALUES = np.random.default_rng(0).normal(0, 0.02, (2, 1 << 16))
 BASE = VALUES[0].astype(ml_dtypes.bfloat16).tobytes()
 UPDATED = (VALUES[0] + VALUES[1] / 100).astype(ml_dtypes.bfloat16).tobytes()
-
-
-def encode_delta(base, buffer):
-    slot = memoryview(bytearray(base))
-    delta = replace_and_encode(slot, buffer)
-    assert slot == buffer
-    return delta
 
 
 def apply_in_place(base, delta):

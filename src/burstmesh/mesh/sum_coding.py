@@ -12,10 +12,10 @@ import zstandard
 
 from burstmesh.errors import ProtocolError
 from burstmesh.kernels.selected import kernels
-from burstmesh.memory import retain_buffer
+from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import check_result, get_scratch
+from burstmesh.training.codec import check_result
 from burstmesh.transfer.weight_coding import ENTROPY_PARAMETERS
 
 _HEADER = struct.Struct("<I")
@@ -24,7 +24,7 @@ _PLANE_BYTES = BLOCK_SIZE // 8
 
 def encode_sum(packed: Buffer, size: int) -> Buffer | None:
     """Return None if `packed` is malformed, or would not shrink."""
-    planes = get_scratch(len(packed))
+    planes = allocate_buffer(len(packed))
     coded_count = int(kernels.split_planes(planes, packed, size))
     if coded_count > 0:
         offsets = [0, *(size // BLOCK_SIZE + i * coded_count * _PLANE_BYTES for i in range(3))]
@@ -34,9 +34,9 @@ def encode_sum(packed: Buffer, size: int) -> Buffer | None:
             frame += stream.compress(planes[start:stop].data)
             frame += stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
         frame += stream.flush()
-        if _HEADER.size + len(frame) < offsets[-1]:
-            parts = _HEADER.pack(len(frame)), frame, planes[offsets[-1] :].data
-            return retain_buffer(b"".join(parts))
+        if (start := offsets[-1] - _HEADER.size - len(frame)) > 0:  # The other planes stay there.
+            planes.data[start : offsets[-1]] = _HEADER.pack(len(frame)) + frame
+            return planes.data[start:]
     return None
 
 
@@ -52,6 +52,6 @@ def decode_sum(coded: Buffer, size: int) -> Buffer:
         coded_planes = zstandard.ZstdDecompressor().decompress(frame)
     except zstandard.ZstdError as error:
         raise ProtocolError(f"a coded sum is malformed: {error}") from None
-    packed = get_scratch(len(coded_planes) + len(other_planes))
+    packed = allocate_buffer(len(coded_planes) + len(other_planes))
     check_result(kernels.join_planes(packed, coded_planes, other_planes, size), size)
-    return retain_buffer(packed.tobytes())
+    return packed.data

@@ -103,7 +103,7 @@ def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:
 def write_packed(size: int, write: Callable[[NDArray[np.uint8]], float]) -> Buffer:
     """Call `write` with a buffer for `size` packed values, and return the bytes that it reports."""
     output = get_scratch(get_max_ordinary_bytes(size))
-    return retain_buffer(output[: int(check_result(write(output), size))].tobytes())
+    return retain_buffer(kernels.copy_to_bytes(output[: int(check_result(write(output), size))]))
 
 
 def check_result(result: float, size: int) -> float:

@@ -80,13 +80,16 @@ class Direction:
             first_block, offset = divmod(span.start, BLOCK_SIZE)
             block_count = -(-span.stop // BLOCK_SIZE) - first_block
             exponents, terms = update.combine_uses(chunk, uses)
-            blend = get_scratch(2 * block_count * BLOCK_SIZE).view(np.uint16)
+            blend = output = values[matrix_span]
+            if output.size != block_count * BLOCK_SIZE:
+                blend = get_scratch(2 * block_count * BLOCK_SIZE).view(np.uint16)
             inputs = self._state.get_arrays(chunk)[1], exponents, coefficients
             result = kernels.blend_momentum(
                 blend, *inputs, first_block, update.finish_shift, *terms
             )
             check_result(result, chunk.size)
-            values[matrix_span] = blend[offset : offset + span.stop - span.start]
+            if blend is not output:
+                output[:] = blend[offset : offset + output.size]
         scale = _ADAMW_RMS * math.sqrt(max(matrix.shape))
         orthogonalize(values.reshape(matrix.shape), update.settings.optimizer.ns_steps, scale)
         return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
@@ -157,9 +160,13 @@ class DirectionReader:
         """Return the direction of the matrices of `chunk`, or None if AdamW updates them."""
         if chunk.index not in self._pieces:
             return None
-        values = np.zeros(chunk.matrix_size, np.uint16)
-        for direction, piece in self._pieces[chunk.index]:
+        pieces = self._pieces[chunk.index]
+        for direction, _ in pieces:
             self._wait_for(direction)
+        if pieces[0][1].chunk_span == slice(0, chunk.matrix_size):
+            return pieces[0][0].read_values(chunk, is_last_use)
+        values = np.zeros(chunk.matrix_size, np.uint16)
+        for direction, piece in pieces:
             values[piece.chunk_span] = direction.read_values(chunk, is_last_use)
         return values
 

@@ -172,17 +172,18 @@ def _update_chunk(
         arrays = *outputs[:3], *inputs, exponents, update.muon_coefficients, direction
         check_result(kernels.update_muon(*arrays, shift, *terms), chunk.size)
         muon_size = direction.size
-    starts = muon_size, muon_size, muon_size // BLOCK_SIZE, muon_size // BLOCK_SIZE
-    result = kernels.update_adamw(
-        *(array[start:] for array, start in zip([*outputs, *inputs], starts * 2, strict=False)),
-        exponents,
-        update.coefficients,
-        update.denominator_rule,
-        chunk.matrix_size - muon_size,
-        shift,
-        *terms,
-    )
-    check_result(result, chunk.size)
+    if muon_size < chunk.size:
+        starts = muon_size, muon_size, muon_size // BLOCK_SIZE, muon_size // BLOCK_SIZE
+        result = kernels.update_adamw(
+            *(array[start:] for array, start in zip([*outputs, *inputs], starts * 2, strict=False)),
+            exponents,
+            update.coefficients,
+            update.denominator_rule,
+            chunk.matrix_size - muon_size,
+            shift,
+            *terms,
+        )
+        check_result(result, chunk.size)
     # AdamW's kernel derives the exponents from its denominators, which suffices for the usual eps.
-    if muon_size or not np.array_equal(update.quantum_rule, update.denominator_rule):
+    if muon_size or update.quantum_rule.data != update.denominator_rule.data:
         kernels.derive_exponents(outputs[3], outputs[2], update.quantum_rule)

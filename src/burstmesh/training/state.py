@@ -10,17 +10,16 @@ from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from burstmesh.config.run import DEFAULT_RESOLUTION, Amendments, Precision, RunConfig
+from burstmesh.config.run import DEFAULT_RESOLUTION, Amendments, RunConfig
 from burstmesh.data.parallel import get_core_count, map_in_threads
 from burstmesh.kernels.selected import kernels
 from burstmesh.memory import allocate_state_array
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.matrices import list_muon_matrices, list_muon_sizes
 from burstmesh.model.stage import Floats
-from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.schedule import get_bias_correction
-from burstmesh.training.versions import WeightVersion
+from burstmesh.training.versions import WeightVersion, encode_weights
 
 FULL_PRECISION_FACTOR = 1 << 14
 
@@ -175,15 +174,6 @@ def hash_arrays(arrays: Iterable[Floats]) -> bytes:
     for array in arrays:
         hasher.update(array.view(np.uint8).data)
     return hasher.digest()
-
-
-def encode_weights(
-    chunk: Chunk, precision: Precision, weights: Floats, exponents: NDArray[np.int8]
-) -> Buffer:
-    buffer = np.empty(get_weight_bytes(chunk, precision), np.uint8)
-    bf16_count = 0 if precision == "full" else chunk.matrix_size
-    kernels.encode_weights(buffer, weights, bf16_count, exponents)
-    return buffer.data
 
 
 def get_checksum(step: int, clip_factor: float, chunk_hashes: Iterable[bytes]) -> bytes:

@@ -2,20 +2,16 @@
 
 from collections.abc import Mapping, Sequence
 
-import numpy as np
-from numpy.typing import NDArray
-
 from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.matrices import MuonMatrix
-from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.training import optimizer, versions
+from burstmesh.training import optimizer
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.training.muon import Direction, DirectionReader
-from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
-from burstmesh.training.state import TrainingState, encode_weights, get_checksum, map_chunks
-from burstmesh.training.versions import WeightVersion
+from burstmesh.training.record import StepRecord, extend_fingerprint
+from burstmesh.training.state import TrainingState, get_checksum, map_chunks
+from burstmesh.training.versions import WeightVersion, encode_weights
 
 
 class Transition:
@@ -51,7 +47,7 @@ class Transition:
             )
         self._direction_reader = DirectionReader(self.directions)
         self.chunk_hashes = [b""] * len(state.layout.chunks)
-        self.exponent_hashes = [b""] * len(state.layout.chunks)
+        self.exponent_copies = [b""] * len(state.layout.chunks)
         self.versions: tuple[WeightVersion, ...] = ()
         """The next state's. Previewing or applying a chunk sets its buffers."""
         if state.run.get_settings(self.update.step).optimizer.gradient_delay:
@@ -66,11 +62,11 @@ class Transition:
             state, self.update, chunk, uses, direction
         )
         self.chunk_hashes[chunk.index] = chunk_hash
-        self.exponent_hashes[chunk.index] = hash_bytes(exponents.view("u1").data)
+        self.exponent_copies[chunk.index] = exponents.tobytes()
         if not self.versions:
             return retain_buffer(encode_weights(chunk, state.run.precision, weights, exponents))
         self._store_previous_version(chunk)
-        self._store_version(chunk, state.get_arrays(chunk)[0], weights, exponents)
+        self.versions[-1].predict_buffer(chunk, state.get_arrays(chunk)[0], weights, exponents)
         return self.versions[0].get_buffer(chunk)
 
     def list_hashes(self) -> list[bytes]:
@@ -115,7 +111,8 @@ class Transition:
         direction = self._direction_reader.read_chunk(chunk, is_last_use=True)
         optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), direction)
         if previous_weights is not None:
-            self._store_version(chunk, previous_weights, weights, state.get_exponents(chunk))
+            exponents = state.get_exponents(chunk)
+            self.versions[-1].predict_buffer(chunk, previous_weights, weights, exponents)
 
     def advance_step(self) -> None:
         """Set the state's scalars and versions, once every chunk is previewed or applied."""
@@ -126,13 +123,6 @@ class Transition:
         """The first step with a delay stores the version that it has used, for the next one."""
         if not self.versions[0].get_buffer(chunk):
             self.versions[0].set_buffer(chunk, self.state.encode_chunk(chunk))
-
-    def _store_version(
-        self, chunk: Chunk, previous_weights: Floats, weights: Floats, exponents: NDArray[np.int8]
-    ) -> None:
-        predicted = versions.predict_weights(previous_weights, weights)
-        buffer = encode_weights(chunk, self.state.run.precision, predicted, exponents)
-        self.versions[-1].set_buffer(chunk, buffer)
 
     def _get_uses(self, chunk: Chunk) -> list[Buffer]:
         indices = self.state.layout.chunk_gradient_indices[chunk.index]

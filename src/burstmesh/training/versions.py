@@ -14,6 +14,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.config.run import Precision
+from burstmesh.kernels.selected import kernels
 from burstmesh.memory import Bytes, allocate_version
 from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.stage import Floats
@@ -22,16 +23,18 @@ from burstmesh.runtime import Buffer
 
 STORED_VERSION_COUNT = 2
 """Of a state whose step has a gradient delay."""
+_NO_WEIGHTS = np.empty(0, np.float32)
 
 
 class WeightVersion:
     """A stored version. Each chunk's weight buffer is set once, and any thread may then read it."""
 
     def __init__(self, layout: Layout, precision: Precision) -> None:
+        self._precision = precision
         self._offsets = list_version_offsets(layout, precision)
         self._allocation_lock = threading.Lock()
         self.memory: Bytes | None = None
-        """Holds all buffers. The first `set_buffer` allocates it, so no event thread does."""
+        """Holds all buffers. The first one to be set allocates it, so no event thread does."""
         self.chunk_hashes = [b""] * len(layout.chunks)
         """Of the buffers as they were set."""
         self._buffers: list[Buffer] = [b""] * len(layout.chunks)
@@ -42,12 +45,20 @@ class WeightVersion:
         return blake3(b"".join(self.chunk_hashes)).digest()
 
     def set_buffer(self, chunk: Chunk, buffer: Buffer) -> None:
-        with self._allocation_lock:
-            if self.memory is None:
-                self.memory = allocate_version(self._offsets[-1])
+        memory = self._allocate_memory()
         start, stop = self._offsets[chunk.index : chunk.index + 2]
-        np.copyto(self.memory[start:stop], np.frombuffer(buffer, np.uint8))
-        self.adopt_buffer(self.memory, chunk)
+        np.copyto(memory[start:stop], np.frombuffer(buffer, np.uint8))
+        self.adopt_buffer(memory, chunk)
+
+    def predict_buffer(
+        self, chunk: Chunk, previous_weights: Floats, weights: Floats, exponents: NDArray[np.int8]
+    ) -> None:
+        """Set the buffer to `weights` after a repetition of the update from `previous_weights`."""
+        memory = self._allocate_memory()
+        start, stop = self._offsets[chunk.index : chunk.index + 2]
+        bf16_count = _count_bf16_values(chunk, self._precision)
+        kernels.encode_weights(memory[start:stop], weights, previous_weights, bf16_count, exponents)
+        self.adopt_buffer(memory, chunk)
 
     def adopt_buffer(self, memory: Bytes, chunk: Chunk) -> None:
         """Set the buffer of `chunk` to its bytes in `memory`, which is the same for all chunks."""
@@ -68,18 +79,26 @@ class WeightVersion:
     def is_intact(self, chunk: Chunk) -> bool:
         return self.hash_chunk(chunk) == self.chunk_hashes[chunk.index]
 
+    def _allocate_memory(self) -> Bytes:
+        with self._allocation_lock:
+            if self.memory is None:
+                self.memory = allocate_version(self._offsets[-1])
+            return self.memory
+
 
 def list_version_offsets(layout: Layout, precision: Precision) -> list[int]:
     """Return the offset of each buffer in `WeightVersion.memory`, and then its size."""
     return list(accumulate((get_weight_bytes(c, precision) for c in layout.chunks), initial=0))
 
 
-def predict_weights(previous_weights: Floats, weights: Floats) -> Floats:
-    """Return `weights` after a repetition of the update that has led to them.
+def encode_weights(
+    chunk: Chunk, precision: Precision, weights: Floats, exponents: NDArray[np.int8]
+) -> Buffer:
+    buffer = np.empty(get_weight_bytes(chunk, precision), np.uint8)
+    bf16_count = _count_bf16_values(chunk, precision)
+    kernels.encode_weights(buffer, weights, _NO_WEIGHTS, bf16_count, exponents)
+    return buffer.data
 
-    No operand is below FLUSH_THRESHOLD unless it is zero, so no result is denormal.
-    """
-    with np.errstate(all="ignore"):  # The shards report weights that are not finite.
-        predicted: Floats = weights - previous_weights
-        predicted += weights
-    return predicted
+
+def _count_bf16_values(chunk: Chunk, precision: Precision) -> int:
+    return 0 if precision == "full" else chunk.matrix_size

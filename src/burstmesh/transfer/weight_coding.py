@@ -22,8 +22,7 @@ def compute_digest(buffer: Buffer) -> bytes:
     return blake3(buffer).digest(16)
 
 
-def replace_and_encode(base: memoryview, buffer: Buffer) -> bytes:
-    """Overwrite `base` with `buffer`, and return the delta between them."""
+def encode_delta(base: Buffer, buffer: Buffer) -> bytes:
     planes = get_scratch(len(buffer))
     kernels.split_delta(planes, base, buffer)
     return zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS).compress(planes.data)

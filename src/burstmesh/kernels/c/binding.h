@@ -14,9 +14,10 @@
  *     m M   matrix of float32 or bf16 (as uint16) with contiguous rows; a vector counts as one row;
  *           None has no rows; a list of matrices is their vertical concatenation
  *
- * A kernel runs without the GIL and in the default floating-point mode, whatever another library
- * has set. It allocates no arrays, and REQUIREs that its buffers are large enough before it touches
- * them. A failed REQUIRE raises ValueError. The result is a Python float.
+ * A kernel runs in the default floating-point mode, whatever another library has set, and without
+ * the GIL unless its buffers are small. It allocates no arrays, and REQUIREs that its buffers are
+ * large enough before it touches them.
+ * A failed REQUIRE raises ValueError. The result is a Python float.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -26,6 +27,8 @@
 #include <string.h>
 
 enum { MAX_KERNELS = 64 };
+/* A kernel with fewer bytes of buffers takes less time than another wait for the GIL can. */
+enum { MIN_BYTES_WITHOUT_GIL = 1 << 16 };
 
 typedef struct {
     int64_t rows, columns, stride; /* The stride between rows is in bytes. */
@@ -144,16 +147,37 @@ __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const cha
     }
     Result result = {0};
     if (!PyErr_Occurred()) {
-        Py_BEGIN_ALLOW_THREADS
+        Py_ssize_t byte_count = 0;
+        for (Py_ssize_t index = 0; index < view_count; index++) byte_count += views[index].len;
+        bool keeps_gil = view_count && byte_count < MIN_BYTES_WITHOUT_GIL;
+        PyThreadState *thread_state = keeps_gil ? NULL : PyEval_SaveThread();
         uint64_t previous_mode = swap_float_mode(DEFAULT_FLOAT_MODE);
         Kernel *volatile opaque_kernel = kernel; /* Inlining could move arithmetic past the swap. */
         result = opaque_kernel(arguments);
         swap_float_mode(previous_mode);
-        Py_END_ALLOW_THREADS
+        if (thread_state) PyEval_RestoreThread(thread_state);
     }
     while (view_count) PyBuffer_Release(&views[--view_count]);
     PyMem_Free(views);
     if (result.failed_condition)
         PyErr_Format(PyExc_ValueError, "%s requires %s", name, result.failed_condition);
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(result.value);
+}
+
+/* Like bytes(buffer), but without the GIL during a large copy and its page faults. */
+static PyObject *copy_to_bytes(PyObject *module, PyObject *buffer) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(buffer, &view, PyBUF_SIMPLE)) return NULL;
+    PyObject *copy = PyBytes_FromStringAndSize(NULL, view.len);
+    if (copy && view.len) {
+        PyThreadState *thread_state = view.len < MIN_BYTES_WITHOUT_GIL ? NULL : PyEval_SaveThread();
+        memcpy(PyBytes_AS_STRING(copy), view.buf, view.len);
+        if (thread_state) PyEval_RestoreThread(thread_state);
+    }
+    PyBuffer_Release(&view);
+    return copy;
+}
+
+__attribute__((constructor)) static void register_copy_to_bytes(void) {
+    methods[method_count++] = (PyMethodDef){"copy_to_bytes", copy_to_bytes, METH_O};
 }

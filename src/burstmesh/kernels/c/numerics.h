@@ -455,16 +455,24 @@ KERNEL(update_adamw, "FFFBfffbffii" TERMS) {
     RETURN(0);
 }
 
-/* (output, weights, bf16_count, exponents): fills a weight buffer. */
-KERNEL(encode_weights, "Bfib") {
-    const float *weights = arguments[1].data;
-    int64_t bf16_count = arguments[2].integer, float_bytes = 4 * (arguments[1].size - bf16_count);
-    REQUIRE(0 <= bf16_count && bf16_count <= arguments[1].size);
-    REQUIRE(arguments[0].size == 2 * bf16_count + float_bytes + arguments[3].size);
-    uint8_t *output = arguments[0].data;
+/* Without `previous`, it returns the weight itself. No operand is below `flush_threshold` unless it
+ * is zero, so no result is denormal. */
+INLINE float predict_weight(const float *weights, const float *previous, int64_t i) {
+    return previous ? (weights[i] - previous[i]) + weights[i] : weights[i];
+}
+
+/* (output, weights, previous_weights, bf16_count, exponents): fills a weight buffer. Unless
+ * `previous_weights` is empty, the update from those to `weights` is repeated. */
+KERNEL(encode_weights, "Bffib") {
+    const float *weights = arguments[1].data, *previous = arguments[2].size ? arguments[2].data : NULL;
+    const int64_t size = arguments[1].size, bf16_count = arguments[3].integer;
+    REQUIRE(0 <= bf16_count && bf16_count <= size && (!previous || arguments[2].size == size));
+    REQUIRE(arguments[0].size == 4 * size - 2 * bf16_count + arguments[4].size);
+    uint8_t *restrict output = arguments[0].data;
     for (int64_t i = 0; i < bf16_count; i++)
-        memcpy(output + 2 * i, &(uint16_t){round_to_bf16(weights[i])}, 2);
-    memcpy(output + 2 * bf16_count, weights + bf16_count, float_bytes);
-    memcpy(output + 2 * bf16_count + float_bytes, arguments[3].data, arguments[3].size);
+        memcpy(output + 2 * i, &(uint16_t){round_to_bf16(predict_weight(weights, previous, i))}, 2);
+    for (int64_t i = bf16_count; i < size; i++)
+        memcpy(output + 4 * i - 2 * bf16_count, &(float){predict_weight(weights, previous, i)}, 4);
+    memcpy(output + 4 * size - 2 * bf16_count, arguments[4].data, arguments[4].size);
     RETURN(0);
 }

@@ -307,8 +307,8 @@ INLINE int64_t close_writer(const Writer *writer) {
 enum { DELTA_BIAS = 128 };
 typedef uint16_t Word16 __attribute__((aligned(1)));
 
-/* (planes, base, buffer). Also replaces `base` by `buffer`. */
-KERNEL(split_delta, "BBb") {
+/* (planes, base, buffer) */
+KERNEL(split_delta, "Bbb") {
     const int64_t size = arguments[0].size, count = size / 2;
     REQUIRE(arguments[1].size == size && arguments[2].size == size);
     uint8_t *restrict planes = arguments[0].data;
@@ -319,7 +319,6 @@ KERNEL(split_delta, "BBb") {
         planes[count + i] = difference >> 8;
     }
     memcpy(planes + 2 * count, words + count, size % 2);
-    memcpy(arguments[1].data, words, size);
     RETURN(0);
 }
 

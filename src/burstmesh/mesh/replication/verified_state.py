@@ -49,13 +49,12 @@ class VerifiedState:
         self._runtime = runtime
         self._chunks = state.layout.chunks
         self._on_corruption = on_corruption
-        self._exponent_hashes = [
-            hash_bytes(state.compute_exponents(chunk).view("u1").data) for chunk in self._chunks
-        ]
+        self._exponent_copies = [state.compute_exponents(c).tobytes() for c in self._chunks]
         """No checksum covers the exponents, so these come from a second derivation."""
         self._is_closed = False
         queue_count = min(DIRECTION_QUEUE_COUNT, len(state.muon_matrices))
         self._direction_queues = [f"direction-{index}" for index in range(queue_count)]
+        self._idle_queues = self._direction_queues.copy()
         self._pending_directions: deque[weakref.ref[Direction]] = deque()
         """All direction threads take from it, since the matrices differ in cost."""
 
@@ -66,10 +65,16 @@ class VerifiedState:
         self._submit_job(chunk, partial(measure_chunk, self.state, chunk, packed), on_done)
 
     def compute_directions(self, directions: Sequence[Direction]) -> None:
-        """The preview checks their inputs. One that nobody refers to any more is skipped."""
-        self._pending_directions.extend(map(weakref.ref, directions))
-        for queue in self._direction_queues if directions else ():
-            self._runtime.submit(queue, self._drain_directions, lambda _: None, self._handle_error)
+        """The preview checks their inputs. One that nobody refers to any more is skipped.
+
+        These precede any backlog: gradients arrive last stage first, and the pool needs the weights
+        first stage first.
+        """
+        self._pending_directions.extendleft(map(weakref.ref, reversed(directions)))
+        for _ in range(min(len(self._pending_directions), len(self._idle_queues))):
+            queue = self._idle_queues.pop()
+            on_done = partial(self._release_direction_queue, queue)
+            self._runtime.submit(queue, self._drain_directions, on_done, self._handle_error)
 
     def preview_transition(
         self,
@@ -121,7 +126,7 @@ class VerifiedState:
 
         def apply_chunk(chunk: Chunk) -> None:
             transition.apply_chunk(chunk)
-            self._exponent_hashes[chunk.index] = transition.exponent_hashes[chunk.index]
+            self._exponent_copies[chunk.index] = transition.exponent_copies[chunk.index]
 
         def finish_chunk(chunk: Chunk, _: None) -> None:
             if chunk is self._chunks[-1]:
@@ -152,6 +157,11 @@ class VerifiedState:
                 return
             if direction := reference():
                 direction.compute_values()
+
+    def _release_direction_queue(self, queue: str, _: None) -> None:
+        self._idle_queues.append(queue)
+        if not self._is_closed:
+            self.compute_directions(())  # Some may have been added since the job ended.
 
     def _run_pass(
         self, function: Callable[[Chunk], ResultT], on_result: Callable[[Chunk, ResultT], None]
@@ -199,14 +209,11 @@ class VerifiedState:
     ) -> None:
         if (
             self.state.hash_chunk(chunk) != header.chunk_hashes[chunk.index]
-            or self._hash_exponents(chunk) != self._exponent_hashes[chunk.index]
+            or self.state.get_exponents(chunk).tobytes() != self._exponent_copies[chunk.index]
             or not all(version.is_intact(chunk) for version in versions)
         ):
             detail = f"chunk {chunk.index} of the state of step {header.step} has changed in memory"
             raise CorruptMemoryError(detail)
-
-    def _hash_exponents(self, chunk: Chunk) -> bytes:
-        return hash_bytes(self.state.get_exponents(chunk).view("u1").data)
 
 
 def _get_queue(index: int) -> str:

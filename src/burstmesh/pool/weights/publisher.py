@@ -15,13 +15,12 @@ from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer, Link
 from burstmesh.transfer.messages import WeightDigests, WeightRequest
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
-from burstmesh.transfer.weight_coding import compute_digest, replace_and_encode
+from burstmesh.transfer.weight_coding import compute_digest, encode_delta
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 
-_QUEUE_COUNT = 8
-"""The threads that encode deltas. A chunk always has the same one, which orders its generations.
-Beside a busy event thread, each mostly waits for the GIL."""
+_QUEUE_COUNT = 4
+"""The threads that encode deltas. A chunk always has the same one, which orders its generations."""
 
 
 @dataclass(eq=False)
@@ -160,7 +159,7 @@ class WeightPublisher:
         def write_chunk() -> tuple[bytes, Buffer | None]:
             digest, delta = compute_digest(buffer), None
             if base is not None:
-                delta = retain_buffer(replace_and_encode(_view_bytes(base).copy().data, buffer))
+                delta = retain_buffer(encode_delta(base, buffer))
             if output is not None:
                 _copy_buffer(output, buffer)
             return digest, delta

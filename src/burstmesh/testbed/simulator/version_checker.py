@@ -10,7 +10,8 @@ from burstmesh.model.weights import view_weights
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import unpack
 from burstmesh.training.fixed_point import get_gradient_shift
-from burstmesh.training.state import TrainingState, encode_weights
+from burstmesh.training.state import TrainingState
+from burstmesh.training.versions import encode_weights
 
 
 class VersionHistory:
