@@ -1,6 +1,7 @@
 """python -m tests.audit DIR [--seed N] [--seconds S] [--workload NAME] [--scenario NAME ...]
 
-Exits with status 1 if the history in DIR/history.jsonl violates a promise.
+Exits with status 1 if the history in DIR/history.jsonl violates a promise, or if the checker
+accepts a tampered copy of it. With --check-only, it checks the history of an earlier run.
 """
 
 import argparse
@@ -15,11 +16,12 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from tests.audit import faults, faulty_machines, paths, threads
-from tests.audit.checker import find_violations
+from tests.audit import faults, faulty_machines, paths, pipelined, soak, threads
+from tests.audit.checker import find_violations, measure_growth
 from tests.audit.faults import back_up_disk, inject_fault
 from tests.audit.mesh import NAMES, WORKLOADS, Mesh, ProgressError
 from tests.audit.processes import list_workers, read_process_file
+from tests.audit.tampering import check_tampered_histories
 
 SCENARIOS = {
     "short": faults.SCENARIOS,
@@ -28,8 +30,15 @@ SCENARIOS = {
     "evicting": paths.EVICTING_SCENARIOS,
     "threads": threads.SCENARIOS,
     "faulty": faulty_machines.SCENARIOS,
+    "pipelined": pipelined.SCENARIOS,
+    "soak": soak.SCENARIOS,
 }
-MESH_TYPES = {"threads": threads.ThreadedMesh, "faulty": faulty_machines.FaultyMesh}
+MESH_TYPES = {
+    "threads": threads.ThreadedMesh,
+    "faulty": faulty_machines.FaultyMesh,
+    "pipelined": pipelined.PipelinedMesh,
+    "soak": soak.SoakMesh,
+}
 
 
 async def export_model(mesh: Mesh, name: str) -> tuple[int, str]:
@@ -56,7 +65,7 @@ async def sample_resources(mesh: Mesh) -> None:
 
 async def run_scenarios(mesh: Mesh, scenarios, seconds: float) -> list[tuple[int, str]]:
     """Return the exports of running peers."""
-    await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, NAMES))
+    await mesh.start_processes()
     await mesh.wait_for_step(2)
     exports, queue, deadline = [], [], time.monotonic() + seconds
     while time.monotonic() < deadline:
@@ -89,6 +98,9 @@ async def run_audit(mesh: Mesh, options: argparse.Namespace) -> None:
     scenarios = [s for s in scenarios if not options.scenario or s.__name__ in options.scenario]
     try:
         exports = await run_scenarios(mesh, scenarios, options.seconds)
+        if options.workload == "soak":
+            await inject_fault(mesh, faults.check_durability, mesh.random.sample(NAMES, len(NAMES)))
+            await mesh.wait_for_step(mesh.reported_step + 2)
     except ProgressError as error:
         mesh.record_event("timeout", message=str(error))
     finally:
@@ -108,6 +120,28 @@ async def run_audit(mesh: Mesh, options: argparse.Namespace) -> None:
     await mesh.run_command("verify", "reference", *names, f"--recompute={mesh.reported_step}")
 
 
+def check_history(path: Path) -> bool:
+    """Print the history's counts and violations, and return whether it passes."""
+    events = list(map(json.loads, path.read_text().splitlines()))
+    steps = [event["step"] for event in events if event["kind"] == "step"]
+    print(f"{max(steps, default=0)} steps in {events[-1]['time']:.0f} s")
+    fault_counts = Counter(event["fault"] for event in events if event["kind"] == "fault")
+    print("faults:", json.dumps(fault_counts, sort_keys=True))
+    print(
+        "stops:", dict(Counter(signal.Signals(e["signal"]).name for e in events if "signal" in e))
+    )
+    print("paths:", *(f"{e['path']}={e['count']}" for e in events if "path" in e and e["count"]))
+    print("features:", *(f"{e['feature']}={e['count']}" for e in events if "feature" in e))
+    print("observations:", json.dumps(Counter(event["kind"] for event in events), sort_keys=True))
+    for growth in measure_growth(events):
+        print(f"{growth.key} of {growth.name}: from {growth.early:g} to {growth.late:g}")
+    violations = list(find_violations(events))
+    rejections = {} if violations else check_tampered_histories(events)
+    print("tampered copies rejected:", json.dumps(rejections))
+    print(*violations, f"{len(violations)} violations", sep="\n")
+    return not violations and all(rejections.values())
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("directory", type=Path, help="A directory that does not exist yet.")
@@ -115,25 +149,22 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=120, help="Start scenarios for this long.")
     parser.add_argument("--workload", choices=WORKLOADS, default="short")
     parser.add_argument("--scenario", action="append", default=[])
+    parser.add_argument("--check-only", action="store_true")
     options = parser.parse_args()
     names = sorted({scenario.__name__ for scenario in SCENARIOS[options.workload]})
     if not set(options.scenario) <= set(names):
         parser.error(f"the scenarios of --workload {options.workload} are {', '.join(names)}")
     directory = options.directory.resolve()
-    directory.mkdir(parents=True)
-    mesh_type = MESH_TYPES.get(options.workload, Mesh)
-    asyncio.run(run_audit(mesh_type(directory, options.seed, WORKLOADS[options.workload]), options))
-    events = list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
-    fault_counts = Counter(event["fault"] for event in events if event["kind"] == "fault")
-    print("faults:", json.dumps(fault_counts, sort_keys=True))
-    print("paths:", *(f"{e['path']}={e['count']}" for e in events if e.get("count")))
-    print("observations:", json.dumps(Counter(event["kind"] for event in events), sort_keys=True))
-    violations = list(find_violations(events))
-    print(*violations, f"{len(violations)} violations", sep="\n")
-    if not violations:
+    if not options.check_only:
+        directory.mkdir(parents=True)
+        mesh_type = MESH_TYPES.get(options.workload, Mesh)
+        mesh = mesh_type(directory, options.seed, WORKLOADS[options.workload])
+        asyncio.run(run_audit(mesh, options))
+    has_passed = check_history(directory / "history.jsonl")
+    if has_passed and not options.check_only:
         for path in [*directory.glob("backup-*"), *directory.glob("*/data")]:
             shutil.rmtree(path)
-    sys.exit(bool(violations))
+    sys.exit(not has_passed)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,9 @@
 
 import re
 import signal
+import statistics
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from tests.audit.mesh import NAMES, SNAPSHOT_INTERVALS
 
@@ -13,18 +15,50 @@ CORE_TOLERANCE = 1.15
 MIN_HELPER_CPU_S = 0.2
 """Of one worker's helper threads. Unlike its number of busy cores, no other load reduces it."""
 VERDICT = re.compile(r"on host (\S+) .*; (?:excluding|ending) the |this machine is faulty")
+GROWTH_LIMITS = {
+    "memory_kib": (16384, 0),
+    "descriptor_count": (12, 0),
+    "thread_count": (4, 0),
+    "descendant_count": (2, 0),
+    "state_kib": (8192, 0),
+    "file_count": (20, 0),
+    "records_kib": (1024, 4),
+}
+"""Between the second and the last fifth of a soak: a constant, and an amount for each step."""
+
+
+class Growth(NamedTuple):
+    name: str
+    key: str
+    early: float
+    late: float
+    step_count: float
 
 
 def find_violations(events: list[dict]) -> Iterator[str]:
     logs = {event["name"]: event["steps"] for event in events if event["kind"] == "log"}
     reference = logs.get("reference", [])
     checksums = {entry["step"]: entry["checksum"][:16] for entry in reference}
+    losses = {entry["step"]: entry["loss"] for entry in reference}
+    last_step = max((len(logs.get(name, [])) for name in NAMES), default=0)
     for event in events:
         prefix = f"at {event['time']} s:"
         match event:
             case {"kind": "step", "step": step, "checksum": checksum}:
                 if checksums.setdefault(step, checksum) != checksum:
                     yield f"{prefix} P1, P2: expected checksum {checksums[step]}: {event}"
+                if "loss" in event and event["loss"] != losses.get(step, event["loss"]):
+                    yield f"{prefix} P2: expected loss {losses[step]}: {event}"
+                if step > last_step:
+                    yield f"{prefix} P3: a reported step is in no final log: {event}"
+            case {"kind": "durability", "step": step, "reported": reported} if step < reported:
+                yield f"{prefix} P3: a restart without workers lost a step: {event}"
+            case {"kind": "status", "excluded_hosts": hosts} if hosts:
+                yield f"{prefix} a healthy host is excluded: {event}"
+            case {"kind": "status", "out_of_memory_count": count} if count:
+                yield f"{prefix} P5: a worker ran out of memory: {event}"
+            case {"kind": "feature", "feature": feature, "count": 0}:
+                yield f"the run lacks the feature {feature}"
             case {"kind": "log", "name": name, "steps": steps} if reference:
                 if steps != reference[: len(steps)]:
                     yield f"{prefix} P2: the log of {name} is not a prefix of the reference's"
@@ -57,6 +91,11 @@ def find_violations(events: list[dict]) -> Iterator[str]:
             case {"kind": "crash" | "timeout"}:
                 yield f"{prefix} {event}"
     yield from find_false_accusations(events)
+    yield from find_lost_steps(events)
+    for growth in measure_growth(events):
+        constant, per_step = GROWTH_LIMITS[growth.key]
+        if growth.late - growth.early > constant + per_step * growth.step_count:
+            yield f"a resource grew: {growth}"
     if not any(event["kind"] == "fault" for event in events):
         yield "the history holds no fault"
     helper_times_s = [event["helper_s"] for event in events if event["kind"] == "cores"]
@@ -75,3 +114,36 @@ def find_false_accusations(events: list[dict]) -> Iterator[str]:
         match = VERDICT.search(event.get("line", ""))
         if match and not is_suspect.get(match[1] or event["name"]):
             yield f"at {event['time']} s: a healthy machine was found faulty: {event}"
+
+
+def find_lost_steps(events: list[dict]) -> Iterator[str]:
+    """A peer with an intact disk starts after the last step that it has printed, or a later one."""
+    printed_steps, damaged_names = {}, set()
+    for event in events:
+        if event.get("fault", "").startswith("disk_"):
+            printed_steps.pop(event["names"], None)
+            is_wipe = event["fault"] == "disk_wipe"
+            (damaged_names.discard if is_wipe else damaged_names.add)(event["names"])
+        elif event.get("is_printed") and event["name"] not in damaged_names:
+            printed_steps[event["name"]] = event["step"]
+        elif match := re.search(r"starts after step (\d+)", event.get("line", "")):
+            printed_step = printed_steps.get(event["name"], 0)
+            if int(match[1]) < printed_step:
+                yield f"at {event['time']} s: P3: it had printed step {printed_step}: {event}"
+
+
+def measure_growth(events: list[dict]) -> Iterator[Growth]:
+    """Compare the medians of the second and the last fifth of the samples of a soak."""
+    samples = [event for event in events if event["kind"] == "usage"]
+    if not (fifth := len(samples) // 5):
+        return
+    periods = samples[fifth : 2 * fifth], samples[-fifth:]
+    early_step, late_step = (statistics.median(s["step"] for s in period) for period in periods)
+    for name, key in sorted(
+        {(n, key) for s in samples for n in s["usages"] for key in s["usages"][n]}
+    ):
+        early, late = (
+            statistics.median(sample["usages"].get(name, {}).get(key, 0) for sample in period)
+            for period in periods
+        )
+        yield Growth(name, key, early, late, late_step - early_step)

@@ -11,7 +11,7 @@ import resource
 import shutil
 import signal
 
-from tests.audit.mesh import NAMES, Mesh, list_descendants
+from tests.audit.mesh import NAMES, RELAY, Mesh, list_descendants
 from tests.audit.proxy import PEER_PORT, PROXY_PORT
 
 DISK_FAULTS = ["wipe", "restore", "invert", "truncate", "remove", "log", "snapshots"]
@@ -121,9 +121,9 @@ async def fill_disk(mesh: Mesh, names) -> None:
 
 async def disturb_links(mesh: Mesh, _) -> None:
     network = mesh.network
-    links = [*itertools.permutations(NAMES, 2), ("pilot", "e"), ("e", "pilot")]
+    links = sorted({link for a, b in network.connections.values() for link in ((a, b), (b, a))})
     for counter in mesh.random.sample([network.stalled, network.throttled, network.corrupted], 2):
-        with apply_link_fault(counter, mesh.random.sample(links, 5)):
+        with apply_link_fault(counter, mesh.random.sample(links, min(5, len(links)))):
             await sleep_randomly(mesh, 3)
 
 
@@ -196,7 +196,8 @@ async def repeat_faults(mesh: Mesh, names) -> None:
 async def check_durability(mesh: Mesh, names) -> None:
     """Kill all, lose two disks, and restart without workers, so nothing can be recomputed."""
     lagging_names = names[3:] if mesh.random.random() < 0.7 else []
-    with apply_link_fault(mesh.network.stalled, list_crossing_links(names[:3], lagging_names)):
+    links = list_crossing_links([*names[:3], RELAY], lagging_names)
+    with apply_link_fault(mesh.network.stalled, links):
         await mesh.wait_for_step(mesh.reported_step + 2, names[:3])
         await sleep_randomly(mesh, 1)
         await asyncio.gather(*map(mesh.stop_process, [*names, "pilot"]))
@@ -209,6 +210,8 @@ async def check_durability(mesh: Mesh, names) -> None:
             mesh.remove_vote_digest(name)
         await mesh.start_peer(name, "--workers=0")
     await mesh.wait_for_step(reported_step)
+    steps = [metrics["step"] for metrics in await asyncio.gather(*map(mesh.fetch_metrics, names))]
+    mesh.record_event("durability", reported=reported_step, step=max(steps))
     await asyncio.gather(*(mesh.stop_process(name, signal.SIGTERM) for name in names))
     await asyncio.gather(mesh.start_pilot(), *map(mesh.start_peer, names))
 
@@ -235,9 +238,10 @@ async def check_minority(mesh: Mesh, names, majority_names) -> None:
 
 async def split_mesh(mesh: Mesh, names) -> None:
     """Split 2/3, where the three must go on, and then 2/2/1, where nobody may."""
-    with apply_link_fault(mesh.network.stalled, list_crossing_links(names[:2], names[2:])):
+    stalled = mesh.network.stalled
+    with apply_link_fault(stalled, list_crossing_links(names[:2], [*names[2:], RELAY])):
         await asyncio.gather(check_minority(mesh, names[:2], names[2:]), signal_workers(mesh, ""))
-        with apply_link_fault(mesh.network.stalled, list_crossing_links(names[2:4], names[4:])):
+        with apply_link_fault(stalled, list_crossing_links([*names[2:4], RELAY], names[4:])):
             await check_minority(mesh, names[2:] + names[:2], [])
 
 
@@ -250,7 +254,8 @@ async def cut_links_partially(mesh: Mesh, names) -> None:
 
 async def outlast_timeouts(mesh: Mesh, names) -> None:
     """Pause one peer, and isolate another and the pilot, for longer than any link's timeout."""
-    links = list_crossing_links(names[1], names[2:]) + list_crossing_links("e", ["pilot"])
+    links = list_crossing_links(names[1], [*names[2:], RELAY])
+    links += list_crossing_links("e", ["pilot"])
     mesh.processes[names[0]].send_signal(signal.SIGSTOP)
     try:
         with apply_link_fault(mesh.network.stalled, links):
@@ -281,21 +286,20 @@ async def remove_and_add_member(mesh: Mesh, names) -> None:
     name = names[0]
     await approve_change(mesh, names[1:], "remove", name)
     await mesh.wait_for_step(mesh.reported_step + 1, names[1:])
-    options = [
-        f"--certificate={name}/certificate.pem",
-        f"--address={mesh.hosts[name]}:{PROXY_PORT}",
-    ]
+    options = [f"--certificate={name}/certificate.pem"]
+    if name in mesh.addressed_names:
+        options.append(f"--address={mesh.hosts[name]}:{PROXY_PORT}")
     await approve_change(mesh, names[1:], "add", name, *options)
 
 
 async def replace_member_key(mesh: Mesh, names) -> None:
     name, other = names[:2]
     await mesh.stop_process(name)
+    damage_disk(mesh, name, "wipe")
     shutil.rmtree(mesh.directory / name)
     await mesh.run_command("keygen", name, "--dir=.")
     files = [f"--founders={other}/founders.toml", f"--members={other}/members.toml"]
-    address = f"--peer={name}={mesh.hosts[name]}:{PROXY_PORT}"
-    await mesh.run_command("init", "run.toml", "--dir=.", address, *files)
+    await mesh.run_command("init", "run.toml", "--dir=.", *mesh.list_init_options(name), *files)
     mesh.write_peer_config(name)
     await mesh.start_peer(name)
     await approve_change(mesh, names[1:], "replace", name, f"--certificate={name}/certificate.pem")

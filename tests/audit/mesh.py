@@ -20,6 +20,8 @@ from tests.audit.proxy import METRICS_PORT, PEER_PORT, PROXY_PORT, Network
 
 COMMAND = [sys.executable, "-m", "burstmesh"]
 NAMES = "abcde"
+RELAY = "relay"
+"""The name of the `burstmesh relay` process, in the workloads that have one."""
 WORKER_COUNTS = {"a": 10, "b": 2, "c": 1, "d": 1, "e": 0}
 """The pool of a is relayed, and that of e consists of pilot workers behind its proxy."""
 SNAPSHOT_INTERVALS = {"a": 3, "b": 4, "c": 5, "d": 7, "e": 16}
@@ -67,7 +69,9 @@ WORKLOADS = {
     # The memory plan allows an attempt several threads.
     "threads": Workload("layers = 5, ffn_width = 1531, context_length = 2039", 3, 512, width=384),
     "faulty": Workload("layers = 5, ffn_width = 601, context_length = 523", 5, 384, width=192),
+    "pipelined": Workload("layers = 2, context_length = 37", 13, 160, "int8", width=48),
 }
+WORKLOADS["soak"] = WORKLOADS["pipelined"]
 
 
 class ProgressError(Exception):
@@ -75,10 +79,13 @@ class ProgressError(Exception):
 
 
 class Mesh:
+    worker_counts = WORKER_COUNTS
+    addressed_names = NAMES
+
     def __init__(self, directory: Path, seed: int, workload: Workload) -> None:
         self.directory, self.random, self.workload = directory, random.Random(seed), workload
         subnet = f"127.{os.getpid() // 250 % 250 + 1}.{os.getpid() % 250}"
-        self.hosts = {name: f"{subnet}.{index}" for index, name in enumerate(NAMES, 1)}
+        self.hosts = {name: f"{subnet}.{index}" for index, name in enumerate([*NAMES, RELAY], 1)}
         self.processes: dict[str, Process] = {}
         self.network = Network(
             lambda: {name: p.pid for name, p in self.processes.items() if name in NAMES}
@@ -98,17 +105,17 @@ class Mesh:
     def record_totals(self) -> None:
         """Called once all processes have ended."""
 
-    def record_step(self, name: str, step: int, checksum: str | None) -> None:
+    def record_step(self, name: str, step: int, checksum: str | None, **fields) -> None:
         self.reported_step = max(self.reported_step, step)
         if checksum:
-            self.record_event("step", name=name, step=step, checksum=checksum[:16])
+            self.record_event("step", name=name, step=step, checksum=checksum[:16], **fields)
 
     async def run_command(self, *arguments, expected=(0,)) -> str:
         arguments = list(map(str, arguments))
         process = await asyncio.create_subprocess_exec(
             *COMMAND, *arguments, cwd=self.directory, stdout=PIPE, stderr=PIPE
         )
-        timeout_s = 10 * TIMEOUT_S if arguments[0] == "reference" else TIMEOUT_S
+        timeout_s = 30 * TIMEOUT_S if arguments[0] == "reference" else TIMEOUT_S
         timer = asyncio.get_running_loop().call_later(timeout_s, process.kill)
         output, error = (data.decode() for data in await process.communicate())
         timer.cancel()
@@ -123,31 +130,49 @@ class Mesh:
         )
         return output
 
-    async def create_directories(self, seed: int) -> None:
+    async def create_run(self, seed: int) -> None:
+        """Write the corpus and run.toml."""
         for file_name in ("corpus.bin", "held-out.bin"):
             tokens = [int(5503 * self.random.random() ** 3) for _ in range(50_001)]
             data = b"".join(token.to_bytes(2, "little") for token in tokens)
             (self.directory / file_name).write_bytes(data)
         run_config = RUN_CONFIG.format(seed=seed, **self.workload._asdict())
         (self.directory / "run.toml").write_text(run_config)
-        peers = [f"--peer={name}={host}:{PROXY_PORT}" for name, host in self.hosts.items()]
-        await self.run_command("init", "run.toml", "--dir", ".", *peers)
+
+    async def create_directories(self, seed: int) -> None:
+        await self.create_run(seed)
+        await self.run_command("init", "run.toml", "--dir=.", *self.list_init_options(NAMES))
         for name, host in self.hosts.items():
             await self.network.add_proxy(name, host)
+        for name in NAMES:
             self.write_peer_config(name)
+
+    def list_init_options(self, names) -> list[str]:
+        return [
+            f"--peer={name}" + f"={self.hosts[name]}:{PROXY_PORT}" * (name in self.addressed_names)
+            for name in names
+        ]
+
+    def create_lab_settings(self, name: str) -> str:
+        """Copy the corpus, and return the lines of peer.toml that depend on the workload."""
+        shutil.copy(self.directory / "corpus.bin", self.directory / name)
+        return 'data.files = ["corpus.bin"]\n'
 
     def write_peer_config(self, name: str) -> None:
         host = self.hosts[name]
         topology = "relayed" if name in self.workload.relayed_names else "auto"
-        shutil.copy(self.directory / "corpus.bin", self.directory / name)
+        worker_count = self.worker_counts[name]
         (self.directory / name / "peer.toml").write_text(
             f'name = "{name}"\nlisten = "{host}:{PEER_PORT}"\n'
-            f'pool = {{workers = {WORKER_COUNTS[name]}, topology = "{topology}", fan_in = 3}}\n'
+            f'pool = {{workers = {worker_count}, topology = "{topology}", fan_in = 3}}\n'
             f'launcher.worker_memory = "{self.workload.memory_cap_mib}MiB"\n'
-            'data.files = ["corpus.bin"]\n'
+            f"{self.create_lab_settings(name)}"
             f"storage.snapshot_interval_steps = {SNAPSHOT_INTERVALS[name]}\n"
             f'metrics.listen = "{host}:{METRICS_PORT}"\n'
         )
+
+    async def start_processes(self) -> None:
+        await asyncio.gather(self.start_pilot(), *map(self.start_peer, NAMES))
 
     async def start_peer(self, name: str, *options: str) -> None:
         await self._start_process(name, "peer", name, *options)
@@ -180,7 +205,7 @@ class Mesh:
         async for data in process.stderr:
             line = data.decode().rstrip()
             if match := re.search(r"step (\d+)  loss .* checksum (\w+)", line):
-                self.record_step(name, int(match[1]), match[2])
+                self.record_step(name, int(match[1]), match[2], is_printed=True)
             else:
                 self.rejected_record_count += "BAD_RECORD_MAC" in line
                 self.record_event("output", name=name, line=line)

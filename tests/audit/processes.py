@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import signal
-from collections import defaultdict
 
 
 def read_process_file(pid: int, name: str) -> str:
@@ -17,14 +16,9 @@ def read_process_file(pid: int, name: str) -> str:
 
 
 def list_descendants(pid: int) -> list[int]:
-    children = defaultdict(list)
-    for other in map(int, filter(str.isdecimal, os.listdir("/proc"))):
-        if fields := read_process_file(other, "stat").rpartition(")")[2].split():
-            children[int(fields[1])].append(other)
-    descendants = children[pid]
-    for descendant in descendants:
-        descendants += children[descendant]
-    return descendants
+    texts = [read_process_file(pid, f"{thread}/children") for thread in list_threads(pid)]
+    children = list(map(int, " ".join(texts).split()))
+    return children + [other for child in children for other in list_descendants(child)]
 
 
 def list_descriptor_targets(pid: int) -> list[str]:
