@@ -4,12 +4,14 @@ import time
 
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.monitoring.timeline import (
+    DIRECTORY_NAME,
     FLUSH_INTERVAL_S,
     MAX_EVENTS_PER_STEP,
     TimelineRecorder,
     read_timeline,
 )
 from burstmesh.testbed.simulator.runtime import Process, World
+from tests.support.meshes import wait_until
 from tests.support.runs import create_run, run_cli
 
 
@@ -40,3 +42,13 @@ def test_trace_shows_the_open_step_of_a_stalled_peer(tmp_path):
         assert peer.get_status().step == status.step
     names = {event["name"] for event in json.loads(output.read_text())["traceEvents"]}
     assert "step_start" in names and "apply" not in names
+
+
+def test_trace_shows_the_last_step_if_no_open_one_has_a_timeline(tmp_path):
+    run, output = create_run(tmp_path, steps=2), tmp_path / "trace.json"
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        mesh.wait_for_step(2)
+        directory = mesh.peers[0].directory
+        wait_until((directory / DIRECTORY_NAME / "2").exists)
+        run_cli("trace", directory, "--output", output)
+    assert "step 2" in {event["name"] for event in json.loads(output.read_text())["traceEvents"]}

@@ -92,6 +92,13 @@ def read_timeline(peer_directory: Path, step: int) -> list[TimelineEvent]:
         ) from None
 
 
+def find_latest_timeline_step(peer_directory: Path, open_step: int) -> int:
+    """Return the last step up to `open_step` that has a file. A short step gets it at its end."""
+    steps = range(open_step, open_step - KEPT_STEP_COUNT, -1)
+    directory = peer_directory / DIRECTORY_NAME
+    return next((step for step in steps if (directory / str(step)).exists()), open_step)
+
+
 def read_steps_timeline(
     peer_directory: Path, first_step: int, step_count: int
 ) -> list[TimelineEvent]:

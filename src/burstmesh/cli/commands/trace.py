@@ -18,7 +18,7 @@ def write_trace(
     output: Annotated[Path, typer.Option(help="The .json file to write.")],
     step: Annotated[
         int | None,
-        typer.Option(min=1, help="One of the last 200 steps. Default: each peer's open steps."),
+        typer.Option(min=1, help="One of the last 200 steps. Default: each peer's latest ones."),
     ] = None,
     step_count: Annotated[
         int, typer.Option("--steps", min=1, max=200, help="How many steps, from --step on.")
@@ -29,6 +29,7 @@ def write_trace(
     from burstmesh.monitoring.timeline import (
         MAX_OPEN_STEP_COUNT,
         build_chrome_trace,
+        find_latest_timeline_step,
         read_steps_timeline,
     )
     from burstmesh.storage.reader import read_steps
@@ -37,7 +38,10 @@ def write_trace(
         raise InputError(f"--steps {step_count} needs --step, which is the first of them")
     timelines = {}
     for path in map(check_peer_directory, peer_directories):
-        peer_step = step or 1 + max((summary.step for summary in read_steps(path)), default=0)
-        count = step_count if step else MAX_OPEN_STEP_COUNT
-        timelines[str(path)] = read_steps_timeline(path, peer_step, count)
+        if step:
+            timelines[str(path)] = read_steps_timeline(path, step, step_count)
+        else:
+            open_step = 1 + max((summary.step for summary in read_steps(path)), default=0)
+            first_step = find_latest_timeline_step(path, open_step)
+            timelines[str(path)] = read_steps_timeline(path, first_step, MAX_OPEN_STEP_COUNT)
     replace_file(output, msgspec.json.encode(build_chrome_trace(timelines)))
