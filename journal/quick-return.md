@@ -27,6 +27,25 @@ The move also holds one array twice. The passes over the state lose their huge p
 | An anonymous file that a child process holds | It cannot leak, but systemd and Kubernetes kill that child with the peer |
 | **The state's own memory in tmpfs** | Chosen. A kill during the update tears it, and the start then replays. So does one after SIGTERM, which deletes the files |
 
+### The initial weights
+
+A start before the first snapshot generated the initial weights again, only to compare their hash with the stored one. At 350M with Muon, the delay and five stored gradients,
+alternating, on 8 cores at a load of about 60:
+
+| Seconds until the peer serves | Before | After |
+|---|---|---|
+| A killed peer, from tmpfs | 14.8, 18.0, 15.7 | 5.4, 5.2, 5.6 |
+| A fresh peer | 15.4, 14.5, 13.1 | 5.8, 5.7, 5.7 |
+
+| Change | Its own gain, from one sampled start each |
+|---|---|
+| Use the stored hash once the log has a step | 11.2 s of a restart |
+| Generate 2^18 values at once instead of 2^14. Four threads had been slower than one: 1.8 s against 0.8 for 134M values, and now 0.3 | 8.4 s to 2.4 |
+| `MADV_POPULATE_WRITE` on 8 threads instead of `posix_fallocate` and later page faults | 1.2 s to 0.34 for each 1.4 GB |
+
+**The wrong guess** was that `posix_fallocate` took a fresh peer's 7 s in the kernel. Here it took 0.9 s, and the threads that handed over the GIL took the rest.
+A kill during the update still costs a replay. An undo copy of each chunk would avoid that, but adds 3 GB of writes to every step, so it is not built.
+
 ## The workers
 
 Resetting a worker's state machine would have to free every buffer, and to keep old ids from the new peer. `exec` does both, and keeps one descriptor.

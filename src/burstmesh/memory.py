@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import errno
 import logging
+import math
 import mmap
 import os
 import threading
@@ -16,6 +17,8 @@ import time
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
 from tempfile import mkstemp
 from typing import Self, TypeAlias
@@ -33,7 +36,12 @@ SLAB_BYTES = 64 << 20
 """Buffers share spill files of this size. A freed buffer leaves a hole in its file."""
 RECLAIM_INTERVAL_S = 0.02
 _TRIM_INTERVAL_COUNT = 50
+_MAX_GROWTH_BYTES_PER_S = 4e9
+"""The heap is measured only as often as it could fill the budget at this rate."""
 _MFD_CLOEXEC = 1
+_MADV_POPULATE_WRITE = 23
+_POPULATE_BYTES = 32 << 20
+_POPULATE_THREAD_COUNT = 8
 
 logger = logging.getLogger(__name__)
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -64,7 +72,7 @@ class MemoryBudget:
         self._slab: mmap.mmap | None = None
         self._slab_offset = 0
         self._freed_ranges: deque[Bytes] = deque()
-        self._heap_bytes, self._measured_at = 0, -RECLAIM_INTERVAL_S
+        self._used_bytes, self._measured_at = 0, -math.inf
         self._has_disk_refused = False
         self._logged_messages: set[str] = set()
         self._closed = threading.Event()
@@ -81,12 +89,15 @@ class MemoryBudget:
 
     def reserve_bytes(self, byte_count: int) -> bool:
         """Return whether `byte_count` more fit, and count them until the next measurement."""
-        if (now := time.monotonic()) - self._measured_at >= RECLAIM_INTERVAL_S:
-            self._heap_bytes, self._measured_at = _read_resident_bytes("RssAnon"), now
+        spare_s = (self._limit_bytes - self._used_bytes - byte_count) / _MAX_GROWTH_BYTES_PER_S
+        if (now := time.monotonic()) - self._measured_at >= max(spare_s, RECLAIM_INTERVAL_S):
+            heap_bytes = _read_resident_bytes("RssAnon")
+            with self._lock:
+                self._used_bytes, self._measured_at = heap_bytes + self._count_resident_bytes(), now
         with self._lock:
-            if self._heap_bytes + sum(map(len, self._resident)) + byte_count > self._limit_bytes:
+            if self._used_bytes + byte_count > self._limit_bytes:
                 return False
-            self._heap_bytes += byte_count
+            self._used_bytes += byte_count
         return True
 
     def lower_limit(self, limit_bytes: int) -> bool:
@@ -99,9 +110,9 @@ class MemoryBudget:
         with self._state_lock, self._lock:
             for spares in self._spares.values():
                 spares.clear()
-            if sum(map(len, self._resident)) > limit_bytes:
+            if self._count_resident_bytes() > limit_bytes:
                 return False
-            self._limit_bytes = limit_bytes
+            self._limit_bytes, self._measured_at = limit_bytes, -math.inf
         return True
 
     def take_disk_refusal(self) -> bool:
@@ -112,7 +123,7 @@ class MemoryBudget:
     def add_resident(self, mapping: mmap.mmap) -> mmap.mmap:
         with self._lock:
             self._resident.add(mapping)
-            self._measured_at = -RECLAIM_INTERVAL_S  # Its reservation would count twice.
+            self._measured_at = -math.inf
         return mapping
 
     def allocate_state(self, byte_count: int, is_recycled: bool) -> Bytes:
@@ -169,6 +180,9 @@ class MemoryBudget:
             if not self._reclaimer.ident:
                 self._reclaimer.start()
         return descriptor, mapping
+
+    def _count_resident_bytes(self) -> int:
+        return sum(map(len, self._resident))
 
     def _map_resident(self, byte_count: int) -> mmap.mmap:
         return self.add_resident(self.map_state_file(byte_count) or mmap.mmap(-1, byte_count))
@@ -252,6 +266,17 @@ def create_shared_file(name: str, byte_count: int) -> tuple[int, mmap.mmap]:
     return descriptor, budget.add_resident(mapping) if budget else mapping
 
 
+def populate_pages(mapping: mmap.mmap) -> bool:
+    """Allocate and map all pages. Return False if one is refused, and before Linux 5.14.
+
+    A virtual machine's first touch of a page is slow, so several threads do it.
+    """
+    array = np.frombuffer(mapping, np.uint8)
+    parts = np.split(array, range(_POPULATE_BYTES, array.size, _POPULATE_BYTES))
+    with ThreadPoolExecutor(_POPULATE_THREAD_COUNT) as threads:
+        return all(threads.map(_advise_kernel, parts, repeat(_MADV_POPULATE_WRITE)))
+
+
 def trim_heap() -> None:
     """Return the heap's free pages to the kernel."""
     if malloc_trim := getattr(_libc, "malloc_trim", None):
@@ -263,9 +288,9 @@ def _keep_spare(spares: list[mmap.mmap], mapping: mmap.mmap) -> None:
         spares.append(mapping)
 
 
-def _advise_kernel(array: Bytes, advice: int) -> None:
-    """`mmap.madvise` would hold the GIL. A file system may refuse `advice`, which is harmless."""
-    _libc.madvise(array.ctypes, ctypes.c_size_t(array.size), advice)
+def _advise_kernel(array: Bytes, advice: int) -> bool:
+    """`mmap.madvise` would hold the GIL. Return False if the kernel refuses `advice`."""
+    return not _libc.madvise(array.ctypes, ctypes.c_size_t(array.size), advice)
 
 
 def _read_resident_bytes(key: str) -> int:

@@ -11,6 +11,7 @@ import pytest
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory import startup
 from burstmesh.directory.memory_budget import create_memory_budget, limit_command_memory
 from burstmesh.directory.startup import open_run
 from burstmesh.local.mesh import LocalMesh, MeshSettings
@@ -99,6 +100,17 @@ def flip_bit(path):
 
 def test_an_intact_state_is_used_by_every_start(cached):
     assert [cached.start_and_abandon() for _ in range(2)] == [(3, True)] * 2
+
+
+def test_a_start_with_an_intact_state_creates_no_initial_weights(cached, monkeypatch):
+    monkeypatch.delattr(startup, "create_initial_weights")
+    assert cached.start_and_abandon() == (3, True)
+
+
+def test_a_kernel_that_cannot_populate_pages_also_keeps_the_state(cached, monkeypatch):
+    shutil.rmtree(cached.find_files())
+    monkeypatch.setattr(state_cache, "populate_pages", lambda _: False)
+    assert [cached.start_and_abandon() for _ in range(2)] == [(3, False), (3, True)]
 
 
 @pytest.mark.parametrize("file_index", [0, 2, 3, -1])

@@ -262,8 +262,9 @@ def _hash_initial_weights(
     if not (found := find_data(path)):
         check_factory_is_reproducible(run)
     stored = found[1] if found and SnapshotFiles(found[0], run, layout).list_all_steps() else None
-    if found and run.model.factory and find_log_fingerprint(path):
-        stored = found[1]  # The factory's random numbers can depend on the CPU type.
+    # Creating weights takes seconds, and a factory's random numbers can depend on the CPU type.
+    if found and (run.model.factory or not run.model.init_from) and find_log_fingerprint(path):
+        stored = found[1]
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, path, stored)
     try:

@@ -19,8 +19,8 @@ from burstmesh.model.tensors import view_segment
 
 _STANDARD_DEVIATION = 0.02
 _RESIDUAL_PROJECTIONS = (".attention_output.weight", ".ffn_down.weight")
-_BATCH_SIZE = 1 << 14
-"""The number of values generated at once, chosen so that the temporaries stay in cache."""
+_BATCH_SIZE = 1 << 18
+"""The number of values generated at once. With fewer, the threads mostly wait for the GIL."""
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +75,11 @@ def _fill_random(values: Floats, generator: np.random.PCG64, standard_deviation:
     scale = np.float32(standard_deviation / math.sqrt(((1 << 32) - 1) / 3))
     for start in range(0, values.size, _BATCH_SIZE):
         batch = values[start : start + _BATCH_SIZE]
-        terms = generator.random_raw(batch.size).view(np.uint16).astype(np.int32)
-        pairs = terms[0::2] + terms[1::2]
-        batch[:] = pairs[0::2] + pairs[1::2] - 2 * 0xFFFF
+        words = generator.random_raw(batch.size).view(np.uint32)
+        high_terms = words >> 16
+        words &= 0xFFFF
+        words += high_terms
+        pairs = words.view(np.int32)
+        batch[:] = pairs[0::2] + pairs[1::2]
+        batch -= 2 * 0xFFFF
         batch *= scale

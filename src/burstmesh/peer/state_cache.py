@@ -27,7 +27,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.directory.memory_budget import get_machine_memory_bytes, get_memory_limit_bytes
-from burstmesh.memory import MemoryBudget
+from burstmesh.memory import MemoryBudget, populate_pages
 from burstmesh.model.layout import Layout
 from burstmesh.peer.vote_digest import create_digest_directory, get_vote_digest_path
 from burstmesh.storage.recovery import VerifyState
@@ -154,8 +154,11 @@ class StateCache:
         try:
             _check_space(directory, byte_count)
             with (directory / str(number)).open("xb") as file:
-                os.posix_fallocate(file.fileno(), 0, byte_count)  # A full tmpfs would raise SIGBUS.
-            return self._map_file(directory, number, byte_count)
+                file.truncate(byte_count)
+                mapping = self._map_file(directory, number, byte_count)
+                if not populate_pages(mapping):  # A full tmpfs would raise SIGBUS.
+                    os.posix_fallocate(file.fileno(), 0, byte_count)
+            return mapping
         except OSError as error:
             logger.warning(
                 "the next start replays steps, since shared memory lacks the state: %s", error
