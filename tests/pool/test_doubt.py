@@ -5,7 +5,6 @@ import math
 import pytest
 
 from burstmesh.config.pool import PoolConfig
-from burstmesh.pool.audits.audit import Term
 from burstmesh.pool.audits.outliers import NormReference
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import Host
@@ -57,8 +56,7 @@ def test_a_task_without_a_gradient_does_not_hide_the_outlier_of_the_only_other()
     norms = NormReference({1: 1.0})
     norms.add_chunk(1, [("machine", 17.0), ("machine", 0.0)])
     assert norms.get_limit([1]) == 16
-    assert norms.is_outlying({1: Term(0, 17.0, b"")})
-    assert not norms.is_outlying({1: Term(0, 0.0, b"")})
+    assert norms.get_whole_limits(1 << 1) == (0, 16)
 
 
 def test_a_host_whose_gradients_are_20_times_too_small_does_not_get_the_other_excluded():

@@ -96,6 +96,17 @@ def test_both_steps_outlast_a_fault_of_either_aggregator(fault, step_index):
         simulated.finish_step(6 * SHARD_S, step)
 
 
+def test_the_newer_step_yields_the_link_of_the_peer_to_the_older():
+    simulated = create_pool(
+        2, megabits_per_s=1000, peer_megabits_per_s=100, get_bits=lambda _: 20.0
+    )
+    older, newer = start_two_steps(simulated)
+    simulated.finish_step(step=older)
+    assert len(newer.sums) < len(older.sums) / 8
+    simulated.finish_step(step=newer)
+    assert not simulated.counters["group_dissolved"] + simulated.counters["group_divided"]
+
+
 def test_a_slow_link_is_found_while_two_steps_are_open():
     simulated = create_pool(CORE_COUNT, workers=9, megabits_per_s=LINK_MEGABITS_PER_S)
     slow_down_link(simulated, simulated.launcher.machines[0], 100)

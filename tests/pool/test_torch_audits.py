@@ -3,24 +3,29 @@
 import numpy as np
 import pytest
 
-from burstmesh.pool.audits.audit import Audit, Term
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.terms import Term, TermTable
 from burstmesh.pool.sources import Assignment
 from burstmesh.training.codec import pack
 from burstmesh.training.projections import project_packed
+from burstmesh.transfer.sums import decode_terms, encode_term
 
 CHUNKS = np.random.default_rng(0).normal(0, 2.0**30, (3, 1024)) * [[1], [1], [2.0**-8]]
 
 
 def create_term(values):
     packed = pack(values.astype(np.int64))
-    return Term(hash(bytes(packed)), np.linalg.norm(values), project_packed(packed, values.size))
+    return Term(
+        abs(hash(bytes(packed))), np.linalg.norm(values), project_packed(packed, values.size)
+    )
 
 
 def do_results_agree(original, repetition):
     assignment = Assignment(1, range(1), None, (1 << len(original)) - 1, 1)
     audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
+    audit.terms.columns[table := TermTable([None])] = 0
     for gradient_index, (first, second) in enumerate(zip(original, repetition, strict=True)):
-        audit.add_original_term(gradient_index, create_term(first), ())
+        table.add_row(gradient_index, decode_terms(encode_term(0, *create_term(first))))
         audit.add_repeated_term(1, None, gradient_index, create_term(second))
     audit.original.is_complete = True
     return audit.find_verdict() is not None

@@ -54,6 +54,7 @@ from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.deferred import DeferredCall
+from burstmesh.transfer.reducer import RequestMode
 from burstmesh.transfer.shared_memory import SharedMemory
 
 _BATCH_DELAY_S = 2e-4
@@ -507,9 +508,7 @@ class Pool:
         self._conclude_assignments()
         context, steps, workers = self.context, self._list_active_steps(), self.manager.ready
         self._place_attempts(steps)
-        self._flows.update_transfers(
-            {flow: backlog for s in steps for flow, backlog in s.place_transfers().items()}
-        )
+        self._place_transfers(steps)
         roles: dict[Worker, StepRoles] = {}
         for step in steps:
             roles |= step.build_roles(step.generation <= self._preload_generation)
@@ -562,6 +561,14 @@ class Pool:
                 self._update_members(steps)
         assign_threads(self.estimator, [step.scheduler for step in steps])
         self._audits.update_verifier(step.auditor for step in steps)
+
+    def _place_transfers(self, steps: list[PoolStep]) -> None:
+        """Steps that shared the peer's link would end together, and then leave it idle together."""
+        backlogs, mode = {}, RequestMode.UNLIMITED
+        for step in steps:
+            backlogs |= step.place_transfers(mode)
+            mode = RequestMode.PAUSED if step.has_remote_backlog() else RequestMode.WINDOWED
+        self._flows.update_transfers(backlogs)
 
     def _update_members(self, steps: list[PoolStep]) -> None:
         bypassing = self._flows.stalls_s.keys() | self._disputes.list_bypassing()

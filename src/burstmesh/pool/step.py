@@ -33,10 +33,14 @@ from burstmesh.runtime import Buffer, Link
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer import messages
 from burstmesh.transfer.checkpoint_store import CheckpointStore
+from burstmesh.transfer.deferred import DeferredCall
+from burstmesh.transfer.reducer import RequestMode
 from burstmesh.transfer.sums import SummarizedPartial
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
 _CHECKPOINT_BYTES = 512 << 20
+_STREAMING_DELAY_S = 0.02
+"""Totals leave in batches, since each delivery examines the audit of every task."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,7 @@ class PoolStep:
         self._members: list[Worker] = []
         self._early_totals: list[tuple[Assignment, int, SummarizedPartial]] = []
         """They wait for the older step's norms, without which an outlier could pass."""
+        self._streaming = DeferredCall(context.runtime, self._stream_totals)
         self.is_open = True
         self.shard_count = 0
         self.is_blocked = self.has_queued_tasks = False
@@ -132,6 +137,7 @@ class PoolStep:
     def close(self) -> None:
         """Free the sums and boundaries at once. The rest waits for the garbage collector."""
         self.is_open = False
+        self._streaming.close()
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
         self._checkpoints.start_generation(self.generation + 1)
@@ -167,7 +173,8 @@ class PoolStep:
         self._checkpoints.handle_close(link)
 
     def handle_audit_result(self, audit: Audit) -> None:
-        self._stream_totals(audit.assignment)
+        self._streaming.schedule(_STREAMING_DELAY_S)
+        self._deliveries.update_hold()
         if audit.has_mismatch or audit.list_complete():
             self._pool.reconcile_soon()
 
@@ -220,17 +227,24 @@ class PoolStep:
         if self.auditor.start_repetitions():
             self.dispatcher.dispatch_tasks(servers)
 
-    def place_transfers(self) -> dict[Transfer, Backlog]:
+    def has_remote_backlog(self) -> bool:
+        """Return whether complete sums wait for the peer's link."""
+        workers = self.collector.list_backlogged_workers()
+        return not all(map(self.topology.is_beside_peer, workers))
+
+    def place_transfers(self, request_mode: RequestMode) -> dict[Transfer, Backlog]:
         """Choose the routes of weights, sums and boundaries, and return the flows' backlogs."""
         scheduler, tasks = self.scheduler, list(self.scheduler.iterate_tasks())
-        self.groups.route_tasks()
-        self.collector.update_inputs(scheduler.assignments)
+        is_paused = request_mode is RequestMode.PAUSED
+        self.groups.route_tasks(is_paused)
+        self.collector.update_inputs(scheduler.assignments, request_mode)
         assign_holders(self._context, self.topology, tasks, self._pool.estimator.running)
         self.has_queued_tasks = bool(scheduler.list_queued())
         self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
         self.relays.update_workers(self._members)
         weights = self.relays.iterate_transfers(self.generation, self.weights.store.held_mask)
-        return dict([*weights, *self.groups.iterate_transfers()])
+        sums = (item for item in self.groups.iterate_transfers() if item[0].server or not is_paused)
+        return dict([*weights, *sums])
 
     def build_roles(self, is_preloading: bool) -> dict[Worker, StepRoles]:
         """With `is_preloading`, the members fetch the weights even without an assignment."""
@@ -306,8 +320,10 @@ class PoolStep:
             self._early_totals.append((assignment, gradient_index, total))
             return
         self.auditor.handle_total(assignment, gradient_index, total)
-        self._stream_totals(assignment)
-        if not assignment.incomplete:
+        if assignment.incomplete:
+            self._streaming.schedule(_STREAMING_DELAY_S)
+        else:
+            self._deliveries.update_hold()
             self._pool.reconcile_now()
 
     def _get_deliverable(self, assignment: Assignment) -> int:
@@ -316,11 +332,12 @@ class PoolStep:
             return 0
         return self.auditor.get_deliverable(assignment)
 
-    def _stream_totals(self, assignment: Assignment) -> None:
+    def _stream_totals(self) -> None:
         """The last totals are left to `deliver_totals`."""
         self._deliveries.update_hold()
-        if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
-            self._deliver_totals(assignment, gradient_indices)
+        for assignment in list(self.scheduler.assignments):
+            if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
+                self._deliver_totals(assignment, gradient_indices)
 
     def _deliver_totals(self, assignment: Assignment, gradient_indices: int) -> None:
         totals = [

@@ -28,6 +28,9 @@ from burstmesh.transfer.messages import (
 from burstmesh.transfer.sum_staging import SumStaging
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
+_MAX_QUEUED_SUMS = 8
+"""For each link. A queued sum cannot be withdrawn if its route changes."""
+
 
 @dataclass(eq=False)
 class RetainedSum:
@@ -96,6 +99,8 @@ class Outbox:
         self.sources: dict[int, OutboxSource] = {}
         self._connections = connections
         self._queued: dict[Link, list[RetainedSum]] = {}
+        self._full_links: set[Link] = set()
+        """Those for which further sums are due."""
 
     def update_source(self, spec: SourceSpec, generation: int) -> None:
         """Add a source, or release the known source's sums outside `spec.missing`."""
@@ -181,6 +186,7 @@ class Outbox:
 
     def handle_close(self, link: Link) -> None:
         self._staging.handle_close(link)
+        self._full_links.discard(link)
         for retained in self._queued.pop(link, ()):
             retained.drop_reference()
         for source in self.sources.values():
@@ -234,11 +240,14 @@ class Outbox:
                 stream.oversized |= 1 << gradient_index
             elif retained.is_unverified and not can_delegate:
                 unverified |= 1 << gradient_index
-            else:
+            elif stream.can_read_staging or len(sums) <= _MAX_QUEUED_SUMS:
                 fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
                 sums.append((Sum(*fields, retained.terms, retained.is_unverified), retained.packed))
         staged_count = self._staging.send_batch(link, sums) if stream.can_read_staging else 0
-        for message, packed in sums[: staged_count or None]:
+        free_count = max(0, _MAX_QUEUED_SUMS - len(self._queued.get(link, ())))
+        if not staged_count and len(sums) > free_count:
+            self._full_links.add(link)
+        for message, packed in sums[: staged_count or free_count]:
             stream.sent |= 1 << message.gradient_index
             if not staged_count:
                 retained = source.sums[message.gradient_index]
@@ -252,6 +261,9 @@ class Outbox:
         if link in self._queued:
             self._queued[link].remove(retained)
             retained.drop_reference()
+            if link in self._full_links and 2 * len(self._queued[link]) <= _MAX_QUEUED_SUMS:
+                self._full_links.remove(link)
+                self._sending.schedule()
 
 
 def _report_streams(source: OutboxSource) -> list[StreamReport]:

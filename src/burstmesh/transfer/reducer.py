@@ -27,6 +27,7 @@ once, which lets a blocked attempt release it.
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from enum import Enum
 from functools import reduce
 from operator import or_
 from typing import Protocol
@@ -56,6 +57,8 @@ _MAX_WINDOW = 8
 """The most outstanding requests of one input."""
 MAX_STAGED_WINDOW = 16
 """The same for an input that passes its sums in batches, through shared memory."""
+_CONFIRMATION_INTERVAL = 4
+"""In sums. A source that lacks memory releases the confirmed ones."""
 _SIZE_MARGIN = 1.25
 """An input's size limit, relative to its largest sum. The largest possible sum has ten times the
 usual size, so requests for that would take most of a worker's budget."""
@@ -65,6 +68,15 @@ _MAX_EARLY_OFFERS = 4096
 """An offer may precede its node by a round trip. The oldest ones are for nodes that have ended."""
 MAX_OPEN_SHARE = 0.8
 """The part of the budget that the accumulators of open nodes should not exceed."""
+
+
+class RequestMode(Enum):
+    """How far a reducer's requests run ahead of the sums that it has received over sockets."""
+
+    PAUSED = 0
+    WINDOWED = _MAX_WINDOW
+    UNLIMITED = 1 << 20
+    """Only the budget limits them, so no source waits for a round trip."""
 
 
 class ReducerListener(Protocol):
@@ -87,6 +99,8 @@ class _Input:
     """The chunks that the node still needs from this input, as a bit mask like the next two."""
     received: int = 0
     requested: int = 0
+    unconfirmed_count: int = 0
+    """The sums that have arrived since the latest credit."""
     size_limit: int = 0
     """That of the next requests. It only grows."""
     acquired_bytes: dict[int, int] = field(default_factory=dict)
@@ -136,6 +150,8 @@ class Reducer:
         self.received_bytes = self.accepted_bytes = self.rejected_count = 0
         self._merges = JobBatcher(runtime, "reduce", MAX_STAGED_WINDOW)
         self._memory = memory
+        self.request_mode = RequestMode.WINDOWED
+        """A change takes effect with the next `set_node`."""
         self._defers_requests = False
         self._chunks = chunks
         self._max_sizes = [get_max_packed_bytes(chunk.size) for chunk in chunks]
@@ -295,12 +311,15 @@ class Reducer:
         source.requested ^= 1 << gradient_index
         source.pending ^= 1 << gradient_index
         source.received |= 1 << gradient_index
+        source.unconfirmed_count += 1
         source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * len(packed)))
         self._budget.release(source.acquired_bytes.pop(gradient_index) - len(packed))
         self._listener.handle_addend(message.input_id, gradient_index, message.shards)
         self._advance_chunk(node, gradient_index)
         if not self._defers_requests:
-            self._request_from(node, source, is_credit_due=node.is_open or not source.pending)
+            is_due = node.is_open or not source.pending
+            is_due |= source.unconfirmed_count >= _CONFIRMATION_INTERVAL
+            self._request_from(node, source, is_due)
 
     def handle_close(self, link: Link) -> None:
         self._early_offers = {k: e for k, e in self._early_offers.items() if e[0] is not link}
@@ -351,7 +370,7 @@ class Reducer:
         else:
             self._limited.pop(source, None)
         if is_credit_due or source.requested != previous or is_limited > source.is_limited:
-            source.is_limited = is_limited
+            source.is_limited, source.unconfirmed_count = is_limited, 0
             self._sequence += 1
             credit = Credit(
                 self._sequence,
@@ -370,8 +389,8 @@ class Reducer:
         """Refilling half of the window at a time saves messages, but no earlier sum may wait."""
         # Requests take a third of an input's share, unless those of the largest size would fit.
         slot_bytes = min(self._max_size, 3 * source.size_limit + 1)
-        max_window = MAX_STAGED_WINDOW if source.is_staged else _MAX_WINDOW
-        max_window = max(2, round(max_window * node.chunk_share))
+        max_window = MAX_STAGED_WINDOW if source.is_staged else self.request_mode.value
+        max_window = max_window and max(2, round(max_window * node.chunk_share))
         window = min(max_window, max(1, self._share_bytes // slot_bytes))
         free_count = window - source.requested.bit_count()
         skipped = source.pending & ~source.requested & ((1 << source.requested.bit_length()) - 1)

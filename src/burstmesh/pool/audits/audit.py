@@ -1,11 +1,11 @@
 """The results that a pool has for the shards of one task, and the vote among them."""
 
 import itertools
-import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from burstmesh.pool.audits.terms import TaskTerms, Term
 from burstmesh.pool.context import Worker
 from burstmesh.pool.sources import Assignment, Task
 from burstmesh.training.partial import StepId
@@ -17,19 +17,11 @@ _NEGLIGIBLE_NORM_RATIO = 2.0**-12
 rounding noise, in which CPU types differ completely."""
 
 
-class Term(NamedTuple):
-    """One attempt's part of the sum of one chunk. See `TERM_DTYPE`."""
-
-    checksum: int
-    norm: float
-    projections: bytes
-
-
 @dataclass(eq=False)
 class Result:
     worker: Worker | None = None
     """The worker of a repetition. None for the verifier and for the original."""
-    terms: dict[int, Term] = field(default_factory=dict)
+    terms: Mapping[int, Term] = field(default_factory=dict)
     failure: str | None = None
     """Describes a gradient that was not finite."""
     is_complete: bool = False
@@ -61,15 +53,13 @@ class Audit:
     attempt_input: AttemptInput
     is_exact: bool
     """Whether healthy hosts compute equal bits."""
-    original: Result = field(default_factory=Result)
-    """The terms of the totals."""
-    lineages: dict[int, tuple[Worker, ...]] = field(default_factory=dict)
-    """`Attempt.lineage` for each of those terms."""
+    terms: TaskTerms = field(default_factory=TaskTerms)
+    """Those in the totals."""
+    original: Result = field(init=False)
     workers: dict[Worker, None] = field(default_factory=dict)
     """All that may have affected the original."""
     repetitions: dict[int, Result] = field(default_factory=dict)
     """By role id."""
-    original_chunks: int = 0
     confirmed: int = 0
     is_reported: bool = False
     """A worker has reported an attempt, which shows who was connected together with it."""
@@ -84,19 +74,12 @@ class Audit:
     deadline: float | None = None
     """When the awaited repetition is late."""
 
+    def __post_init__(self) -> None:
+        self.original = Result(terms=self.terms)
+
     @property
     def is_training(self) -> bool:
         return self.indices.start < self.attempt_input.settings.sequence_count
-
-    @property
-    def gradient_norm(self) -> float:
-        return math.hypot(
-            *(term.norm for gradient_index, term in self.original.terms.items() if gradient_index)
-        )
-
-    @property
-    def loss_norm(self) -> float:
-        return term.norm if (term := self.original.terms.get(0)) else 0.0
 
     @property
     def is_disputed(self) -> bool:
@@ -119,21 +102,15 @@ class Audit:
         groups = (self.workers if r is self.original else [r.worker] for r in results)
         return [worker for workers in groups for worker in workers if worker]
 
-    def add_original_term(
-        self, gradient_index: int, term: Term, lineage: tuple[Worker, ...]
-    ) -> None:
-        self.original.terms[gradient_index], self.lineages[gradient_index] = term, lineage
-        self.original_chunks |= 1 << gradient_index
-        self._compare_gradient_index(gradient_index)
-
     def add_repeated_term(
         self, role_id: int, worker: Worker | None, gradient_index: int, term: Term
     ) -> bool:
         """Return whether that repetition is complete."""
         result = self.repetitions.setdefault(role_id, Result(worker))
         if self.assignment.gradient_indices >> gradient_index & 1:
+            assert isinstance(result.terms, dict)
             result.terms[gradient_index] = term
-            self._compare_gradient_index(gradient_index)
+            self.compare_chunk(gradient_index)
         if len(result.terms) == self.assignment.gradient_indices.bit_count():
             result.is_complete, self.deadline = True, None
         return result.is_complete
@@ -171,10 +148,10 @@ class Audit:
         """Return the workers that may have caused the first difference of `loser` from `winner`."""
         if loser is not self.original:
             return tuple(self.list_workers([loser]))
-        gradient_indices = self._list_differences(self.original, winner)
-        return self.lineages[min(gradient_indices)] if gradient_indices else tuple(self.workers)
+        indices = self._list_differences(self.original, winner)
+        return self.terms.get_lineage(min(indices)) if indices else tuple(self.workers)
 
-    def _compare_gradient_index(self, gradient_index: int) -> None:
+    def compare_chunk(self, gradient_index: int) -> None:
         terms = [
             r.terms[gradient_index] for r in self.repetitions.values() if gradient_index in r.terms
         ]

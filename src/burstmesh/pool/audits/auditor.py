@@ -12,12 +12,17 @@ Two results of the peer's machine are one vote against another host: see `TieBre
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cache
 from operator import attrgetter
 
-from burstmesh.pool.audits.audit import Audit, Result, Term, Verdict
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.pool.audits.audit import Audit, Result, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormHistory, NormReference
 from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.audits.terms import Term, TermTable
 from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.context import PoolContext, Worker
@@ -62,8 +67,18 @@ class AuditState:
 class _AssignmentAudits:
     norms: NormReference
     audits: dict[range, Audit] = field(default_factory=dict)
+    tables: dict[bytes, tuple[TermTable, list[Audit]]] = field(default_factory=dict)
+    """With the audit of each column, by the attempts' ids."""
     lacks_reference: bool = False
     """Faulty hosts could set the medians, so the totals wait for an audit of the largest terms."""
+
+    def update_outliers(self, audits: Iterable[Audit]) -> None:
+        """Compare the whole norms of complete results."""
+        get_limits = cache(self.norms.get_whole_limits)
+        for audit in audits:
+            terms = audit.terms
+            loss_limit, gradient_limit = get_limits(terms.chunks)
+            audit.is_outlier = terms.loss_norm > loss_limit or terms.gradient_norm > gradient_limit
 
 
 class Auditor:
@@ -133,7 +148,7 @@ class Auditor:
         )
         for audit in self._open[assignment].audits.values() if gradient_indices else ():
             if self._find_reason(audit):
-                gradient_indices &= audit.confirmed | ~audit.original_chunks
+                gradient_indices &= audit.confirmed | ~audit.terms.chunks
         return gradient_indices
 
     def record_delivery(self, assignment: Assignment, gradient_indices: int) -> None:
@@ -141,7 +156,7 @@ class Auditor:
         workers = (
             worker
             for audit in self._open[assignment].audits.values()
-            for worker in (audit.workers if gradient_indices & audit.original_chunks else ())
+            for worker in (audit.workers if gradient_indices & audit.terms.chunks else ())
             if gradient_indices & ~audit.confirmed or self._manager.is_on_peer_machine(worker)
         )
         self._shared.deliveries.add_workers(assignment.step, workers)
@@ -165,28 +180,17 @@ class Auditor:
             state.lacks_reference = self._step.generation > 1 and not has_reference
         assignment.totals[gradient_index] = total.get_checked()
         assignment.incomplete &= ~(1 << gradient_index)
-        terms: dict[Attempt, Term] = {}
-        for role_id, *fields in decode_terms(total.terms).tolist():
-            attempt = self._scheduler.attempts.get(role_id)
-            if attempt and attempt.task.assignment is assignment:
-                terms[attempt] = Term(*fields)
-            else:
-                assignment.is_rejected = True  # No host could be held responsible for the term.
-        norms = ((attempt.worker.machine_id, term.norm) for attempt, term in terms.items())
-        state.norms.add_chunk(gradient_index, norms)
-        max_norm = state.norms.get_limit(self._list_comparable_chunks(gradient_index))
-        for attempt, term in terms.items():
-            audit = self._add_attempt(attempt)
-            audit.add_original_term(gradient_index, term, attempt.lineage)
-            audit.is_outlier |= term.norm > max_norm
+        self._add_terms(assignment, gradient_index, decode_terms(total.terms))
         if is_first:
             self._choose_samples(assignment)
-        for audit in state.audits.values() if not assignment.incomplete else ():
+        if assignment.incomplete:
+            return
+        for audit in state.audits.values():
             audit.original.is_complete = True
-            audit.is_outlier = state.norms.is_outlying(audit.original.terms)
-        if state.lacks_reference and not assignment.incomplete:
-            audits = [audit for audit in state.audits.values() if audit.lineages]
-            for name in ("gradient_norm", "loss_norm") if audits else ():
+        state.update_outliers(state.audits.values())
+        if state.lacks_reference:
+            audits = [audit for audit in state.audits.values() if audit.terms]
+            for name in ("terms.gradient_norm", "terms.loss_norm") if audits else ():
                 largest = max(audits, key=attrgetter(name))
                 largest.reason = "the pool has no earlier step to compare its norm with"
 
@@ -275,6 +279,31 @@ class Auditor:
         if sample and self._shared.sample_auditor is self and sample.assignment not in self._open:
             yield sample
 
+    def _add_terms(
+        self, assignment: Assignment, gradient_index: int, terms: NDArray[np.void]
+    ) -> None:
+        state, terms = self._open[assignment], terms[terms["attempt_id"].argsort()]
+        if (key := terms["attempt_id"].tobytes()) not in state.tables:
+            known = map(self._scheduler.attempts.get, terms["attempt_id"].tolist())
+            own = [a if a and a.task.assignment is assignment else None for a in known]
+            if not all(own):  # No host could be held responsible for such a term.
+                assignment.is_rejected = True
+                self._add_terms(assignment, gradient_index, terms[list(map(bool, own))])
+                return
+            table = TermTable(list(filter(None, own)))
+            state.tables[key] = table, [self._add_attempt(attempt) for attempt in table.attempts]
+            for column, audit in enumerate(state.tables[key][1]):
+                audit.terms.columns[table] = column
+        (table, audits), norms = state.tables[key], terms["norm"].tolist()
+        table.add_row(gradient_index, terms)
+        machine_ids = (attempt.worker.machine_id for attempt in table.attempts)
+        state.norms.add_chunk(gradient_index, zip(machine_ids, norms, strict=True))
+        max_norm = state.norms.get_limit(self._list_comparable_chunks(gradient_index))
+        for audit, norm in zip(audits, norms, strict=True):
+            audit.is_outlier |= norm > max_norm
+            if audit.repetitions:
+                audit.compare_chunk(gradient_index)
+
     def _list_comparable_chunks(self, gradient_index: int) -> list[int]:
         """In the first and last stage, a shard's tokens decide which chunks are large."""
         chunks, last_stage = self._context.chunks, self._context.layout.stage_count - 1
@@ -318,7 +347,7 @@ class Auditor:
             reason = "its host is suspect"
         elif self._shared.ties.can_decide(audit):
             reason = "another host contradicts the verifier"
-        has_result = audit.lineages or (audit.is_reported and not audit.original.is_complete)
+        has_result = audit.terms or (audit.is_reported and not audit.original.is_complete)
         return reason if has_result and audit.assignment in self._open else None
 
     def _choose_repeaters(self, audit: Audit, eligibility: Eligibility) -> tuple[bool, bool]:
@@ -353,7 +382,7 @@ class Auditor:
         context, shard_count = self._context, len(assignment.indices)
         if context.config.audit_fraction == 1:
             return
-        audits = [audit for audit in self._open[assignment].audits.values() if audit.lineages]
+        audits = [audit for audit in self._open[assignment].audits.values() if audit.terms]
         if context.run.model.family == "custom":  # No canary runs its code on real values.
             for audit in self._shared.rotation.choose_samples(
                 audits, assignment.step, shard_count, len(audits)
@@ -425,11 +454,10 @@ class Auditor:
         audit.confirmed = audit.assignment.gradient_indices
         if audit.is_outlier and (state := self._open.get(audit.assignment)):
             state.norms.add_confirmed_terms(audit.original.terms)
-            for other in [other for other in state.audits.values() if other.is_outlier]:
-                other.is_outlier = state.norms.is_outlying(other.original.terms)
-            others = [other for other in state.audits.values() if other.gradient_norm]
+            state.update_outliers(other for other in state.audits.values() if other.is_outlier)
+            others = [other for other in state.audits.values() if other.terms.gradient_norm]
             if audit.is_outlier and others:
-                smallest = min(others, key=lambda other: other.gradient_norm)
+                smallest = min(others, key=lambda other: other.terms.gradient_norm)
                 smallest.reason = "its norm is far below that of a confirmed result"
         # A machine may be wrong in only one stage, so it must have computed them all.
         is_whole = len(audit.original.terms) == len(self._context.chunks)

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from statistics import median_low
 
-from burstmesh.pool.audits.audit import Term
+from burstmesh.pool.audits.terms import Term
+from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
 
@@ -45,13 +46,10 @@ class NormReference:
             previous = self._previous_medians[gradient_index]
             self._previous_medians[gradient_index] = max(previous, terms[gradient_index].norm)
 
-    def is_outlying(self, terms: Mapping[int, Term]) -> bool:
-        """Compare the loss, which is chunk 0, and the norm of the whole gradient."""
-        return any(
-            math.hypot(*(terms[gradient_index].norm for gradient_index in gradient_indices))
-            > OUTLIER_FACTOR * math.hypot(*map(self._get_reference, gradient_indices))
-            for gradient_indices in (terms.keys() & {0}, terms.keys() - {0})
-        )
+    def get_whole_limits(self, chunks: int) -> tuple[float, float]:
+        """Return the limits on the loss, which is chunk 0, and on the norm of the other `chunks`."""
+        gradient_norm = math.hypot(*map(self._get_reference, iterate_bits(chunks & ~1)))
+        return OUTLIER_FACTOR * self._get_reference(0), OUTLIER_FACTOR * gradient_norm
 
     def _get_reference(self, gradient_index: int) -> float:
         return min(

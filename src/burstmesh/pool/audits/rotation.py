@@ -39,7 +39,7 @@ class SampleRotation:
         self._credit_shards = min(self._credit_shards + rate, 1 + rate)
         candidates: dict[tuple[str, bool], list[Audit]] = {}
         for audit in sorted(audits, key=lambda audit: (len(audit.workers), len(audit.indices))):
-            worker = audit.lineages[max(audit.lineages)][0]
+            worker = audit.terms.get_lineage(max(audit.terms))[0]
             candidates.setdefault(self._add_machine(worker, audit), []).append(audit)
         turn_steps = math.ceil(len(candidates) / rate)
         ranked = [

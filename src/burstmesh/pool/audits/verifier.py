@@ -12,7 +12,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from burstmesh.launch.launcher import Launcher, WorkerExit
-from burstmesh.pool.audits.audit import Audit, Term
+from burstmesh.pool.audits.audit import Audit
+from burstmesh.pool.audits.terms import Term
 from burstmesh.pool.context import PoolContext
 from burstmesh.pool.launches import ID_PREFIX
 from burstmesh.pool.weights.publisher import WeightPublisher

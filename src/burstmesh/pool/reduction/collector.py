@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from burstmesh.errors import check_invariant
-from burstmesh.pool.context import StepContext
+from burstmesh.pool.context import StepContext, Worker
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.training.codec import get_max_packed_bytes
@@ -11,7 +11,7 @@ from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import InputSpec, SumMismatch
-from burstmesh.transfer.reducer import Reducer
+from burstmesh.transfer.reducer import Reducer, RequestMode
 from burstmesh.transfer.sums import SummarizedPartial
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
@@ -46,8 +46,17 @@ class Collector:
         self._assignments: dict[int, Assignment] = {}
         self._inputs: dict[int, Task | Node] = {}
 
-    def update_inputs(self, assignments: list[Assignment]) -> None:
+    def list_backlogged_workers(self) -> list[Worker]:
+        """Return the workers that have reported sums which wait only for the peer."""
+        return [
+            source.role.worker
+            for source in self._inputs.values()
+            if source.is_direct and source.role and source.role.produced & source.missing
+        ]
+
+    def update_inputs(self, assignments: list[Assignment], mode: RequestMode) -> None:
         """Call this in the same event as any change of the tasks or their groups."""
+        self.reducer.request_mode = mode
         nodes = self._groups.list_nodes()
         self._assignments, self._inputs = {a.node_id: a for a in assignments}, {}
         for assignment in assignments:

@@ -128,8 +128,11 @@ class ReductionGroups:
             if isinstance(source, Node) and source.role and source.needed & ~source.role.coverage:
                 source.role = None
 
-    def route_tasks(self) -> None:
+    def route_tasks(self, is_paused: bool) -> None:
+        """With `is_paused`, the peer requests no sums, so a group's idle time does not count."""
         self._link_tasks()
+        for group in self._groups.values() if is_paused else ():
+            group.acknowledged_at = self._context.get_time()
         self._drop_unreachable_totals()
         for assignment in self._scheduler.assignments:
             self._regroup_totals(assignment)
