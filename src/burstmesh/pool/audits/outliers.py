@@ -47,7 +47,7 @@ class NormReference:
             self._previous_medians[gradient_index] = max(previous, terms[gradient_index].norm)
 
     def get_whole_limits(self, chunks: int) -> tuple[float, float]:
-        """Return the limits on the loss, which is chunk 0, and on the norm of the other `chunks`."""
+        """Return the limits on the loss (chunk 0) and on the norm of the other `chunks`."""
         gradient_norm = math.hypot(*map(self._get_reference, iterate_bits(chunks & ~1)))
         return OUTLIER_FACTOR * self._get_reference(0), OUTLIER_FACTOR * gradient_norm
 
