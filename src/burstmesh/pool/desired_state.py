@@ -25,6 +25,7 @@ from burstmesh.transfer.messages import (
     WeightSpec,
 )
 
+_RELEASE_BATCH_COUNT = 4
 _INITIAL_STATE = DesiredState(0, 0, StepId(0, b""), 0.0, WeightSpec(), (), ())
 
 
@@ -87,6 +88,8 @@ class RoleBuilder:
         self._topology = topology
         self._relays = relays
         self._estimator = estimator
+        self._announced: dict[Attempt, int] = {}
+        """The missing chunks in each attempt's latest specification."""
 
     def build_roles(
         self, members: Iterable[Worker], sources: Iterable[Task | Node], loads_weights: bool
@@ -113,7 +116,7 @@ class RoleBuilder:
             )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
-        source = self._build_source(task, attempt)
+        source = self._build_source(task, attempt, self._get_announced_chunks(attempt))
         return AttemptSpec(
             source,
             task.shards,
@@ -124,16 +127,28 @@ class RoleBuilder:
             attempt.releases_sums,
         )
 
+    def _get_announced_chunks(self, attempt: Attempt) -> int:
+        """An attempt that has memory releases its sums in a few batches, which saves messages."""
+        missing = attempt.task.missing & attempt.chunks
+        announced = self._announced.get(attempt, missing)
+        is_due = _RELEASE_BATCH_COUNT * (announced ^ missing).bit_count() > len(
+            self._context.chunks
+        )
+        if is_due or attempt.was_blocked or not attempt.task.is_summed_by_aggregator:
+            announced = missing
+        self._announced[attempt] = announced
+        return announced
+
     def _build_node(self, node: Node, role: Role) -> NodeSpec:
         inputs = (
             InputSpec(child.input_id, child.shards, ChunkSet(child.missing & node.stripe))
             for child in node.children
         )
-        source = self._build_source(node, role)
+        source = self._build_source(node, role, node.missing & role.chunks)
         is_only_copy = node.is_host_sum or bool(node.released_shard_count)
         return NodeSpec(source, tuple(inputs), node.is_open, is_only_copy)
 
-    def _build_source(self, source: Task | Node, role: Role) -> SourceSpec:
+    def _build_source(self, source: Task | Node, role: Role, missing: int) -> SourceSpec:
         routes = []
         if source.is_direct:
             routes.append(Route(source.assignment.node_id, None, ChunkSet(role.chunks)))
@@ -141,8 +156,7 @@ class RoleBuilder:
             if parent.role and parent.missing:
                 address = self._topology.find_address(role.worker, parent.role.worker)
                 routes.append(Route(parent.role.role_id, address, ChunkSet(parent.role.chunks)))
-        missing = ChunkSet(source.missing & role.chunks)
-        return SourceSpec(role.role_id, source.input_id, missing, tuple(routes))
+        return SourceSpec(role.role_id, source.input_id, ChunkSet(missing), tuple(routes))
 
     def _list_addresses(
         self, worker: Worker, holders: Iterable[Worker | None]

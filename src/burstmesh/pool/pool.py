@@ -32,7 +32,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.desired_state import StateSender, StepRoles
 from burstmesh.pool.disputes import DisputeResolver
 from burstmesh.pool.evidence import INCOMPLETE_REASON, EvidenceLedger, EvidenceStorage
-from burstmesh.pool.flows import FlowMonitor
+from burstmesh.pool.flows import Backlog, FlowMonitor, Transfer
 from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS, Membership
@@ -564,7 +564,8 @@ class Pool:
 
     def _place_transfers(self, steps: list[PoolStep]) -> None:
         """Steps that shared the peer's link would end together, and then leave it idle together."""
-        backlogs, mode = {}, RequestMode.UNLIMITED
+        backlogs: dict[Transfer, Backlog] = {}
+        mode = RequestMode.UNLIMITED
         for step in steps:
             backlogs |= step.place_transfers(mode)
             mode = RequestMode.PAUSED if step.has_remote_backlog() else RequestMode.WINDOWED

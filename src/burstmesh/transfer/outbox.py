@@ -230,7 +230,8 @@ class Outbox:
         can_delegate = can_delegate and all(
             route.address is None or route.address.startswith(LOCAL_PREFIX) for route in spec.routes
         )
-        sums, unverified = [], 0
+        sums: list[tuple[Sum, Buffer]] = []
+        unverified = 0
         for gradient_index in iterate_bits(due):
             retained = source.sums[gradient_index]
             if (byte_count := len(retained.packed)) > stream.size_limits[gradient_index]:
