@@ -19,6 +19,7 @@ class Hello(msgspec.Struct, tag=True):
     bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
     note: bytes = b""
     sample: bytes = b""
+    is_standby: bool = False
 
 
 class CircuitRequest(msgspec.Struct, tag=True):
@@ -27,6 +28,7 @@ class CircuitRequest(msgspec.Struct, tag=True):
     remote_name: Annotated[str, msgspec.Meta(max_length=128)]
     circuit_id: Annotated[bytes, msgspec.Meta(max_length=16)]
     is_answer: bool = False
+    is_standby: bool = False
 
 
 class Welcome(msgspec.Struct, tag=True):

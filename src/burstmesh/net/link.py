@@ -58,6 +58,8 @@ class SocketLink:
         self.protocol = protocol
         self.is_outbound = is_outbound
         self.is_open = self.has_connected = False
+        self.is_standby = False
+        """The handler learns of the link only at `activate`, or at the remote's first message."""
         self.is_refused = False
         """The remote answered this end's dial, but one end did not accept the other."""
         self.expiry_time = math.inf
@@ -126,6 +128,12 @@ class SocketLink:
         if self.remote.role == "worker":
             self.set_expiry(min(certificate.expiry_time for certificate in self.certificates))
         self._schedule_flush()
+        if not self.is_standby:
+            self._call_handler(self._handler.handle_open)
+
+    def activate(self) -> None:
+        """Pass an open standby link to its handler."""
+        self.is_standby = False
         self._call_handler(self._handler.handle_open)
 
     def send(
@@ -191,7 +199,7 @@ class SocketLink:
     def abort(self, reason: str) -> None:
         if self.close_reason is not None:
             return
-        if self.is_open or self.is_outbound:
+        if (self.is_open or self.is_outbound) and not self.is_standby:
             self.loop.call_soon(self._handler.handle_close, self)
         self.close_reason = reason
         self.is_open = False
@@ -207,6 +215,8 @@ class SocketLink:
         self._on_close(self)
 
     def deliver_message(self, message: Any, payload: Buffer) -> None:
+        if self.is_standby:
+            self.activate()
         if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
             self._has_bulk_data = True
             self._schedule_flush()

@@ -1,7 +1,12 @@
-"""A member's registrations with relays, and its links through them."""
+"""A member's registrations with relays, and its links through them.
+
+A new circuit takes about ten round trips to a relay whose link is saturated. So each link has an
+idle standby through another relay, which takes over without any. See journal/relays.md.
+"""
 
 import asyncio
 import logging
+import math
 import os
 import socket
 import time
@@ -27,6 +32,8 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL_S = 0.5
 SLOW_DIAL_S = 5.0
 """After this, a pending dial gets a second one through another relay."""
+STANDBY_RETRY_S = 5.0
+"""A route that has failed gets no standby link for this long."""
 MIN_BACKOFF_S = 30.0
 MAX_BACKOFF_S = 3600.0
 """A link that has lasted this long resets the backoff of its route."""
@@ -36,20 +43,22 @@ MAX_BACKOFF_S = 3600.0
 class _Backoff:
     """Until `retry_time`, a member is dialled through this relay only if no other has both."""
 
+    failure_time: float = -math.inf
     retry_time: float = 0.0
     delay_s: float = 0.0
     """The first failure has no delay, since it is usually the other member's restart."""
 
     def record_failure(self, now: float, link_age_s: float) -> None:
         delay_s = self.delay_s if link_age_s < MAX_BACKOFF_S else 0.0
-        self.retry_time = now + delay_s
+        self.failure_time, self.retry_time = now, now + delay_s
         self.delay_s = min(MAX_BACKOFF_S, max(MIN_BACKOFF_S, 2 * delay_s))
 
 
 class _Dial(NamedTuple):
     relay_name: str
     start_time: float
-    redial: Callable[[], SocketLink]
+    redial: Callable[[str, bool], SocketLink]
+    """Takes the relay's name and `is_standby`."""
 
 
 class RelayClient:
@@ -103,7 +112,7 @@ class RelayClient:
                 link.send(self._guest_list)
 
     def suspect_relay(self, relay_name: str) -> None:
-        """Dial its links through other relays. They stay open until then, so an error is cheap."""
+        """Move its links to other relays. They stay open until then, so an error is cheap."""
         if registration := self._registrations.get(relay_name):
             self._suspected_at_bytes[relay_name] = registration.received_bytes
             self._rebalance_links()
@@ -113,23 +122,12 @@ class RelayClient:
     ) -> SocketLink:
         """Like `Transport.connect`, to a member without an address.
 
-        When a preferred relay becomes usable, `handler` receives a second link to the member, and
-        must close the first.
+        `handler` receives another link to the member when this one fails and has a standby, and
+        when a preferred relay becomes usable. It must send a message on that link.
         """
-        relay_name = self._select_relay(name)
-        link = self._transport.connect(
-            f"through relay {relay_name}" if relay_name else "no relay",
-            Identity("member", name),
-            protocol,
-            handler,
-            bulk_stream_count,
-            partial(self._open_circuit, name, relay_name),
-        )
-        if relay_name:
-            link.relay_name = relay_name
-            redial = partial(self.connect, name, protocol, handler, bulk_stream_count)
-            self._dials[link] = _Dial(relay_name, time.monotonic(), redial)
-        return link
+        self._record_failures()
+        relay_name = next(iter(self._rank_relays(name)), None)
+        return self._dial_link(name, protocol, handler, bulk_stream_count, relay_name, False)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -182,12 +180,39 @@ class RelayClient:
         if link.remote.name in self._standalone_addresses:
             link.send(self._member_list)
 
-    async def _open_circuit(self, name: str, relay_name: str | None) -> socket.socket:
+    def _dial_link(
+        self,
+        name: str,
+        protocol: WireProtocol,
+        handler: LinkHandler,
+        bulk_stream_count: int,
+        relay_name: str | None,
+        is_standby: bool,
+    ) -> SocketLink:
+        link = self._transport.connect(
+            f"through relay {relay_name}" if relay_name else "no relay",
+            Identity("member", name),
+            protocol,
+            handler,
+            bulk_stream_count,
+            partial(self._open_circuit, name, relay_name, is_standby),
+            is_standby,
+        )
+        if relay_name:
+            link.relay_name = relay_name
+            redial = partial(self._dial_link, name, protocol, handler, bulk_stream_count)
+            self._dials[link] = _Dial(relay_name, time.monotonic(), redial)
+        return link
+
+    async def _open_circuit(
+        self, name: str, relay_name: str | None, is_standby: bool
+    ) -> socket.socket:
         """Return a socket whose other end member `name` accepts, if the relay is honest."""
         if relay_name not in self._addresses:
             causes = "".join(f"; {error}" for _, error in sorted(self.errors.items())[:1])
             raise ConnectionError(f"none has links to both {self._own_name} and {name}{causes}")
-        request = CircuitRequest(self._get_name_at(relay_name, name), os.urandom(16))
+        remote_name = self._get_name_at(relay_name, name)
+        request = CircuitRequest(remote_name, os.urandom(16), is_standby=is_standby)
         return await self._transport.open_circuit(self._addresses[relay_name], request)
 
     def list_relays(self, name: str) -> list[str]:
@@ -212,8 +237,7 @@ class RelayClient:
     def _get_name_at(self, relay_name: str, name: str) -> str:
         return self._key_names.get(name, name) if relay_name in self._standalone_addresses else name
 
-    def _select_relay(self, name: str) -> str | None:
-        self._record_failures()
+    def _rank_relays(self, name: str) -> list[str]:
         now = time.monotonic()
         slow_relays = {
             dial.relay_name
@@ -227,7 +251,7 @@ class RelayClient:
             retry_time = max(now, self._backoffs[name, relay_name].retry_time)
             return is_suspect or relay_name in slow_relays, retry_time
 
-        return min(self.list_relays(name), key=get_rank, default=None)
+        return sorted(self.list_relays(name), key=get_rank)
 
     def _record_failures(self) -> None:
         now = time.monotonic()
@@ -246,12 +270,37 @@ class RelayClient:
         self._rebalance_links()
 
     def _rebalance_links(self) -> None:
-        """Otherwise the relay that starts first, or fails least, ends up with every link."""
+        """Give each link a standby through the best other relay, and move it if that is better.
+
+        Otherwise the relay that starts first, or fails least, ends up with every link.
+        """
         self._record_failures()
         now = time.monotonic()
-        for name in {link.remote.name for link in self._dials}:
-            dials = {link: dial for link, dial in self._dials.items() if link.remote.name == name}
-            if any(not k.is_open and now - d.start_time <= SLOW_DIAL_S for k, d in dials.items()):
+        standbys = {link.remote.name: link for link in self._dials if link.is_standby}
+        pending = [k for k, d in self._dials.items() if now - d.start_time <= SLOW_DIAL_S]
+        pending = [link for link in pending if not link.is_open]
+        for link, dial in list(self._dials.items()):
+            name = link.remote.name
+            if link.is_standby or any(other.remote.name == name for other in pending):
                 continue
-            if self._select_relay(name) not in (None, *(d.relay_name for d in dials.values())):
-                next(iter(dials.values())).redial()
+            relay_names = [
+                relay_name
+                for relay_name in self._rank_relays(name)
+                if relay_name == dial.relay_name
+                or now - self._backoffs[name, relay_name].failure_time > STANDBY_RETRY_S
+            ]
+            target = next((other for other in relay_names if other != dial.relay_name), None)
+            standby, is_better = standbys.get(name), target in relay_names[:1]
+            if standby and standby.relay_name == target:
+                if is_better and standby.is_open:
+                    self._close_link(link)
+            elif target and (is_better or not pending):
+                if standby:
+                    self._close_link(standby)
+                pending.append(dial.redial(target, True))
+
+    def _close_link(self, link: SocketLink) -> None:
+        """Only a link that has not opened counts as a failure of its relay."""
+        if link.is_open:
+            del self._dials[link]
+        link.close()

@@ -39,6 +39,10 @@ class _Circuit(NamedTuple):
     callee_socket: asyncio.Future[socket.socket]
 
 
+def _get_circuit_limit() -> float:
+    return CIRCUIT_DESCRIPTOR_SHARE * sockets.get_descriptor_limit() / 2
+
+
 class RelayServer:
     """The LinkHandler of registrations. A circuit ends with either member's registration."""
 
@@ -121,6 +125,8 @@ class RelayServer:
         key = _CircuitKey(name, request.remote_name, request.circuit_id)
         if name not in self._registrations:
             return f"member {name!r} is not registered with this relay"
+        if request.is_standby and 2 * len(self._circuits) >= _get_circuit_limit():
+            return "half of the circuits are reserved for links in use"
         return self._open_circuit(key, connection)
 
     def _handle_guest(self, der: bytes, connection: TlsConnection) -> bool:
@@ -150,9 +156,9 @@ class RelayServer:
             return f"circuit_id {key.circuit_id.hex()} is in use"
         if sum(other[:2] == key[:2] for other in self._circuits) >= MAX_CIRCUITS_PER_PAIR:
             return f"{MAX_CIRCUITS_PER_PAIR} circuits to {key.callee_name} are the most"
-        circuit_count, limit = len(self._circuits), sockets.get_descriptor_limit()
-        if 2 * circuit_count >= CIRCUIT_DESCRIPTOR_SHARE * limit:
-            return f"{circuit_count} circuits are the most for RLIMIT_NOFILE = {limit}"
+        if len(self._circuits) >= _get_circuit_limit():
+            limit = sockets.get_descriptor_limit()
+            return f"{len(self._circuits)} circuits are the most for RLIMIT_NOFILE = {limit}"
         return None
 
     async def _run_circuit(

@@ -167,15 +167,20 @@ class Transport:
         handler: LinkHandler,
         bulk_stream_count: int = 0,
         open_socket: SocketOpener | None = None,
+        is_standby: bool = False,
     ) -> SocketLink:
         """Start one attempt to open a link; `handle_open` or `handle_close` follows.
 
         `address` is HOST:PORT, or a result of `listen_local` in the same network namespace.
         Messages may be sent at once. Identity("worker", "") accepts any worker of this pool.
         With `open_socket`, which supplies each stream, `address` only appears in errors.
+
+        With `is_standby`, both ends activate the link when a relayed one between them closes. They
+        close it when a new one opens.
         """
         open_socket = open_socket or partial(self._open_socket, address, remote.role)
         link = self._create_link(remote, protocol, handler, is_outbound=True)
+        link.is_standby = is_standby
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
         hellos = [
@@ -188,6 +193,7 @@ class Transport:
                 bulk_stream_count,
                 note,
                 protocol.sample,
+                is_standby,
             )
             for index in range(bulk_stream_count + 1)
         ]
@@ -375,7 +381,7 @@ class Transport:
                 connection.socket.close()
         if len(link.streams) > hello.bulk_stream_count:
             self.refusals.pop(link.remote.name, None)
-            link.open(reply.timeout_s)
+            self._open_link(link, reply.timeout_s)
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         while True:
@@ -436,7 +442,7 @@ class Transport:
             link = self._incomplete_links.get(key)
             if link is None:
                 link = self._create_link(remote, protocol, handler, is_outbound=False)
-                link.relay_name = relay_name
+                link.relay_name, link.is_standby = relay_name, hello.is_standby
                 self._incomplete_links[key] = link
                 self._links[link] = []
             self._add_stream(link, hello.stream_index, connection, certificate)
@@ -454,7 +460,7 @@ class Transport:
             del self._incomplete_links[key]
             self.refusals.pop(source, None)
             self.refusals.pop(host, None)
-            link.open(protocol.timeout_s)
+            self._open_link(link, protocol.timeout_s)
 
     def _find_refusal_reason(
         self, remote: Identity, certificate: RemoteCertificate, hello: Any
@@ -492,7 +498,23 @@ class Transport:
         if len(self.refusals) > MAX_REFUSALS:
             del self.refusals[next(iter(self.refusals))]
 
+    def _open_link(self, link: SocketLink, timeout_s: float) -> None:
+        if link.remote.role == "member" and not link.is_standby:
+            for standby in [k for k in self._list_parallel_links(link) if k.is_standby]:
+                standby.close()
+        link.open(timeout_s)
+
+    def _activate_standby(self, closed_link: SocketLink) -> None:
+        links = [link for link in self._list_parallel_links(closed_link) if link.is_open]
+        if links and all(link.is_standby for link in links):
+            links[0].activate()
+
+    def _list_parallel_links(self, link: SocketLink) -> list[SocketLink]:
+        return [k for k in self._links if k.remote == link.remote and k.protocol is link.protocol]
+
     def _forget_link(self, link: SocketLink) -> None:
+        if link.relay_name and not link.is_standby:
+            link.loop.call_soon(self._activate_standby, link)
         for task in self._links.pop(link):
             task.cancel()
         for key in [key for key, other in self._incomplete_links.items() if other is link]:
