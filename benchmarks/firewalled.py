@@ -118,10 +118,9 @@ def run_mesh(options, cleanups):
     ]
     print(f"{step_s:.2f} s a step; MB sent a step: {megabytes}")
 
-    # A lab that relays nothing is the control: it shows what the loss of any member costs.
-    faults = [(peer, signal.SIGKILL) for peer in (*relays, firewalled[0])]
-    faults += [(peer, signal.SIGSTOP) for peer in (relays[-1], firewalled[0])]
-    for victim, signal_number in [] if options.no_faults else faults:
+    faults = [(peers[index], signal.SIGKILL) for index in options.kill]
+    faults += [(peers[index], signal.SIGSTOP) for index in options.stop]
+    for victim, signal_number in faults:
         step_s = statistics.mean(measure_steps(peers[-1], time.time(), 6))
         others = [peer for peer in firewalled if peer is not victim]
         role, start_time = get_status(victim).role, time.time()
@@ -131,7 +130,7 @@ def run_mesh(options, cleanups):
         lost_steps = sum(durations_s) / step_s - len(durations_s)
         print(f"{signal_number.name} {victim.name} ({role}): links {links}")
         print(f"  lost {lost_steps:.1f} steps of {step_s:.2f} s in {durations_s}")
-        print(f"  at {time.ctime(start_time)}, with a load average of {os.getloadavg()[0]:.0f}")
+        print(f"  at Unix time {start_time:.2f}, with a load average of {os.getloadavg()[0]:.0f}")
         victim.send_signal(signal.SIGKILL)
         victim.wait_for_exit()
         victim.start()
@@ -161,7 +160,10 @@ if __name__ == "__main__":
     parser.add_argument("directory", type=Path)
     parser.add_argument("--megabits", type=float, default=20, help="Each lab's link rate.")
     parser.add_argument("--mtu", type=int, default=1500)
-    parser.add_argument("--no-faults", action="store_true", help="Kill and stop no peer.")
+    # A lab that relays nothing is the control: it shows what the loss of any member costs.
+    for name, indices in (("kill", range(RELAY_COUNT + 1)), ("stop", [3, RELAY_COUNT])):
+        help_text = f"The indices of the labs to {name} in turn. The first {RELAY_COUNT} relay."
+        parser.add_argument(f"--{name}", type=int, nargs="*", default=indices, help=help_text)
     parser.add_argument(
         "--closed-ports", type=int, default=0, help="Labs behind NAT that give an address."
     )

@@ -8,7 +8,7 @@ holds that its sender knows, so whoever has a term also has that term's hold.
 
 from collections.abc import Collection, Iterator, Mapping
 
-from burstmesh.mesh.messages import HoldSet
+from burstmesh.mesh.messages import HoldId, HoldSet
 
 MAX_HOLD_S = 60.0
 """A complete gradient waits this long for a release, and is then computed again."""
@@ -17,13 +17,12 @@ MAX_HOLD_S = 60.0
 class StepHolds:
     """The holds of one epoch of one step. A release is final."""
 
-    def __init__(self, hold_ids: Iterator[int]) -> None:
+    def __init__(self, hold_ids: Iterator[HoldId]) -> None:
         """No other process may use any of `hold_ids`."""
         self.known = HoldSet()
-        self.own_id: int | None = None
+        self.own_id: HoldId | None = None
         self._hold_ids = hold_ids
-        self._holder_names: dict[int | None, str] = {}
-        self._absent_since: dict[int, float] = {}
+        self._absent_since: dict[HoldId, float] = {}
         self._blocking_since: float | None = None
 
     @property
@@ -50,7 +49,7 @@ class StepHolds:
 
     def find_expiry(
         self,
-        announced_ids: Mapping[str, int | None],
+        announced_ids: Mapping[str, HoldId | None],
         live_names: Collection[str],
         is_complete: bool,
         now: float,
@@ -61,12 +60,10 @@ class StepHolds:
         `announced_ids` has the own hold of each member that this peer hears, and `live_names` also
         those that they hear. `is_complete` is the gradient's.
         """
-        self._holder_names |= {hold_id: name for name, hold_id in announced_ids.items()}
         absent_ids = self.known.open_ids.difference(announced_ids.values(), [self.own_id])
-        holder_names = {name for i, name in self._holder_names.items() if i in absent_ids}
         self._absent_since = {i: self._absent_since.get(i, now) for i in absent_ids}
         absent_s = now - min(self._absent_since.values(), default=now)
-        if absent_s > timeout_s or not holder_names.issubset(live_names):
+        if absent_s > timeout_s or any(name not in live_names for name, _ in absent_ids):
             return "a lab has become unreachable before it confirmed its sums"
         if not (is_complete and self.is_held):
             self._blocking_since = None

@@ -65,11 +65,15 @@ class Plan(Message, frozen=True):
         return list(dict.fromkeys(a.name for a in self.assignments if not a.is_probe))
 
 
+HoldId: TypeAlias = tuple[str, int]
+"""The holder's name, and a number that none of its other processes uses."""
+
+
 class HoldSet(msgspec.Struct, frozen=True, array_like=True):
     """The holds on one epoch of a step that the sender knows. See `StepHolds`."""
 
-    open_ids: frozenset[int] = frozenset()
-    released_ids: frozenset[int] = frozenset()
+    open_ids: frozenset[HoldId] = frozenset()
+    released_ids: frozenset[HoldId] = frozenset()
 
 
 class PoolSum(Message, frozen=True):
@@ -268,7 +272,7 @@ class StepReport(_Report, frozen=True):
     is_complete: bool = False
     """Some peer has had every finished chunk of this epoch."""
     holds: HoldSet = HoldSet()
-    own_hold_id: int | None = None
+    own_hold_id: HoldId | None = None
 
     @property
     def finished_mask(self) -> int:

@@ -12,7 +12,7 @@ from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.holds import StepHolds
-from burstmesh.mesh.messages import Heartbeat, Plan, ShardRange, StepReport
+from burstmesh.mesh.messages import Heartbeat, HoldId, Plan, ShardRange, StepReport
 from burstmesh.training.partial import CheckedPartial, StepId
 
 STREAMING_EPOCH_COUNT = 2
@@ -39,7 +39,7 @@ class OwnResults:
 
 class MeshStep:
     def __init__(
-        self, number: int, create_all_reduce: CreateAllReduce, hold_ids: Iterator[int]
+        self, number: int, create_all_reduce: CreateAllReduce, hold_ids: Iterator[HoldId]
     ) -> None:
         self.number = number
         self.plan: Plan | None = None
@@ -90,7 +90,7 @@ class MeshStep:
 
         This is repeated if a member's first heartbeat has a still higher epoch.
         """
-        self._next_epoch += 1 + next(self._hold_ids) % MAX_EPOCH_INCREMENT
+        self._next_epoch += 1 + next(self._hold_ids)[1] % MAX_EPOCH_INCREMENT
         self._fresh_epoch = self._next_epoch
 
     def request_epoch(self, epoch: int) -> None:
@@ -146,6 +146,7 @@ class OpenSteps:
         self,
         committed_step: int,
         is_restarted: bool,
+        name: str,
         nonce: int,
         create_all_reduce: CreateAllReduce,
     ) -> None:
@@ -153,7 +154,7 @@ class OpenSteps:
         self._committed_step = committed_step
         self._committed_plan: Plan | None = None
         self._create_all_reduce = create_all_reduce
-        self._hold_ids = itertools.count(nonce)
+        self._hold_ids = zip(itertools.repeat(name), itertools.count(nonce))
         self._steps: dict[int, MeshStep] = {}
         self._inherited_steps = {committed_step + n for n in (1, 2, 3) if is_restarted}
         """The steps whose sums may have a term of any host."""

@@ -61,7 +61,11 @@ class StepDriver:
         self.run = replica.state.run
         """The replica's, once all work under other settings has been dropped."""
         self.steps = OpenSteps(
-            replica.head.step, is_restarted, context.settings.nonce, self._create_all_reduce
+            replica.head.step,
+            is_restarted,
+            context.settings.name,
+            context.settings.nonce,
+            self._create_all_reduce,
         )
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.speed = SpeedMeter(context, self.steps.get_plans)

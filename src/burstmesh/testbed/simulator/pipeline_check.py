@@ -188,7 +188,7 @@ class PipelineChecker:
     def _retract_sums(self, mesh: _Mesh) -> _Mesh:
         committed_step = self._states[mesh.members[0].checksum].step
         is_restarted = self._has_happened(mesh, "restart")
-        steps = OpenSteps(committed_step, is_restarted, 0, cast(CreateAllReduce, None))
+        steps = OpenSteps(committed_step, is_restarted, "", 0, cast(CreateAllReduce, None))
         doubted_steps = steps.take_inherited_steps() + steps.list_steps(mesh.delivered_steps)
         numbers = {step.number for step in doubted_steps}
         members = tuple(
