@@ -25,6 +25,7 @@ from benchmarks.harness.report import (
     run_scenario,
 )
 from benchmarks.harness.workloads import MODELS, create_run
+from benchmarks.timeline import print_steps
 from burstmesh.config.run import RunConfig
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.monitoring.status import PeerStatus
@@ -149,6 +150,7 @@ def measure_workers(arguments: argparse.Namespace, stop_signal: signal.Signals) 
             os.kill(pid, stop_signal)
         last_step = wait_for_commit(mesh, fault_step + step_count)
         checksum = read_steps(peer.directory)[last_step - 1].checksum
+        print_steps(peer.directory, fault_step, 3)
         figures = {
             "workers": len(pids),
             "stopped_workers": len(pids[::2]),

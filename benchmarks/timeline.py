@@ -2,7 +2,7 @@
 
 Times are in seconds since the previous step's complete gradient. `ends` has the 10th, 50th and 90th
 percentile and the maximum of the attempts' end times. `cpu` is their median CPU time. `last` has
-the start, end and CPU time of the last ones. Each pool event has its count and its latest times.
+the start, end and CPU time of the last ones. Each pool event has its count, and its first and latest times.
 """
 
 import argparse
@@ -31,7 +31,8 @@ def format_step(events: list[TimelineEvent], started_at: float, time_count: int)
             words.append(f"last {start_s:.1f}-{end_s:.1f}/{cpu_s:.2f}")
     words += [f"{name} {times[name][-1]}" for name in ("pool_done", "apply") if name in times]
     for name in sorted({e.name for e in events if "track" in e.fields} - OMITTED_EVENTS):
-        words.append(f"{name} {len(times[name])}@{','.join(times[name][-time_count:])}")
+        shown = times[name][:-time_count][:1] + times[name][-time_count:]
+        words.append(f"{name} {len(times[name])}@{','.join(shown)}")
     return " ".join(words)
 
 

@@ -4,8 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from burstmesh.mesh.holds import MAX_HOLD_S
+from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
 from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.training.codec import pack, summarize_packed
@@ -111,6 +113,25 @@ def test_hold_of_a_killed_lab_expires_before_the_link_timeout():
     step = lab.others[0].node.steps.get_step(STEP)
     assert lab.mesh.world.run_until(lambda: step.epoch > 0, MIN_TIMEOUT_S)
     assert not lab.commits_marked_sums()
+
+
+def test_hold_that_only_sums_have_announced_expires_before_the_link_timeout():
+    mesh = create_mesh()
+    mesh.run_steps(STEP - 1)
+    leader, peer, _ = sorted(mesh.peers, key=lambda peer: not peer.node.consensus.is_leader)
+    send_message = peer.node.neighbors.send
+
+    def omit_own_hold(name, message, payload=b""):
+        if isinstance(message, Heartbeat):
+            steps = {n: structs.replace(r, own_hold_id=None) for n, r in message.steps.items()}
+            message = structs.replace(message, steps=steps)
+        send_message(name, message, payload)
+
+    peer.node.neighbors.send = omit_own_hold
+    step, own_holds = leader.node.steps.get_step(STEP), peer.node.steps.get_step(STEP).holds
+    assert mesh.world.run_until(lambda: own_holds.own_id in step.holds.known.open_ids, 300)
+    peer.stop()
+    assert mesh.world.run_until(lambda: step.epoch > 0, MIN_TIMEOUT_S / 2)
 
 
 def test_a_new_leader_knows_the_hold():

@@ -93,12 +93,13 @@ def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index):
     assert len(mesh.plans[6].owners[peer.name]) > 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the relayed links")
 def test_a_killed_relay_costs_at_most_two_short_steps():
     labs = [Lab(4, 4, shard_s=0.5, transfer_s=0.0, is_relayed=index > 1) for index in range(5)]
     mesh = ModelMesh(labs, 20, has_shared_links=True)
     mesh.bytes_per_s *= 50
+    mesh.wan.has_standby_links = True
     mesh.world.job_stall_probability = 0.0
     step_s = sum(mesh.run_steps(8)[4:]) / 4
     mesh.peers[0].stop()
     assert sum(mesh.run_steps(3)) < 5 * step_s
+    assert mesh.wan.failover_ends_at

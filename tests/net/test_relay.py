@@ -49,6 +49,10 @@ class RelayNode(Node):
             previous.close()
         self.links[link.remote.name] = link
 
+    def has_standby(self, relay_name):
+        links = (link for link in self.transport._links if link.is_standby and link.is_open)
+        return any(link.relay_name == relay_name for link in links)
+
     async def dial_member(self, name):
         """Return the first link for which a relay was available, once it is open or closed."""
         async with asyncio.timeout(60):
@@ -212,6 +216,49 @@ async def test_link_leaves_a_relay_that_forwards_nothing(monkeypatch):
             assert (link.relay_name, link.close_reason) == ("relay-1", "connecting timed out")
     link = await a.dial_member("b")
     assert link.is_open and link.relay_name == "relay-0"
+
+
+async def open_link_with_standby():
+    """Return the relays and two members, who open no further circuit."""
+    relays, (a, b) = (nodes := create_nodes("relay-0", "relay-1", "a", "b"))[:2], nodes[2:]
+    await a.dial_member("b")
+    await wait_until(lambda: a.links["b"].relay_name == "relay-1" and a.links["b"].is_open)
+    await wait_until(lambda: all(node.has_standby("relay-0") for node in (a, b)))
+    b.transport.accept_circuit = lambda *arguments: None
+    return relays, a, b
+
+
+@run_on_loop
+async def test_standby_replaces_the_link_of_an_ended_relay_without_a_new_circuit():
+    relays, a, b = await open_link_with_standby()
+    assert not any(link.is_standby for link in a.opened + b.opened + a.closed + b.closed)
+    relays[1].transport.close()
+    await wait_until(lambda: a.links["b"].relay_name == b.links["a"].relay_name == "relay-0")
+    b.links["a"].send(Note(1), b"payload")
+    await wait_until(lambda: a.messages == [(Note(1), b"payload")])
+
+
+@run_on_loop
+async def test_first_message_activates_a_standby_whose_end_has_seen_no_failure(monkeypatch):
+    relays, a, b = await open_link_with_standby()
+    monkeypatch.setattr(relays[1].server, "_close_circuit", lambda *arguments: None)
+    silent_link = b.links["a"]
+    a.links["b"].abort("the relay is silent")
+    await wait_until(lambda: a.links["b"].relay_name == "relay-0")
+    assert silent_link.is_open
+    a.links["b"].send(Note(1))
+    await wait_until(lambda: b.messages)
+    assert b.links["a"].relay_name == "relay-0"
+
+
+@run_on_loop
+async def test_direct_link_ends_the_standby():
+    _, a, b = await open_link_with_standby()
+    direct_link = await a.connect(b)
+    await wait_until(lambda: not any(node.has_standby("relay-0") for node in (a, b)))
+    direct_link.send(Note(1))
+    await wait_until(lambda: b.messages)
+    assert a.links["b"] is direct_link and not b.links["a"].relay_name
 
 
 def answer_without_reading(node):

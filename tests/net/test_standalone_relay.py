@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from burstmesh.config.members import Member, format_members, load_members
+from burstmesh.net.relay_founders import SignedFounders, send_founders, sign_founders
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.standalone_relay import StandaloneRelay
 from tests.net.nodes import run_on_loop
@@ -58,4 +59,22 @@ async def test_false_report_of_one_member_locks_nobody_out(tmp_path):
     assert (await new_c.dial_member("b")).is_open
     await wait_until(lambda: c.client.errors and other_a.client.errors)
     assert load_members(tmp_path / "members.toml") == members
+    assert not task.done()
+
+
+@run_on_loop
+async def test_only_the_inviters_signature_adds_founders_and_only_once(tmp_path):
+    task, address, (inviter,) = start_relay(tmp_path, "a")
+    await wait_until(lambda: inviter.client.is_registered(address))
+    b, outsider = RelayNode("b"), RelayNode("c")
+    founders, others = (inviter.member, b.member), (inviter.member, outsider.member)
+    signature = sign_founders(inviter.transport.credential, founders)
+    for false_signature in (signature, sign_founders(outsider.transport.credential, others), b""):
+        await send_founders(address, SignedFounders(others, false_signature))
+        assert load_members(tmp_path / "members.toml") == (inviter.member,)
+    await send_founders(address, SignedFounders(founders, signature))
+    assert load_members(tmp_path / "members.toml") == founders
+    later_signature = sign_founders(inviter.transport.credential, others)
+    await send_founders(address, SignedFounders(others, later_signature))
+    assert load_members(tmp_path / "members.toml") == founders
     assert not task.done()

@@ -187,6 +187,25 @@ def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_re
     run_cli("invite", fork, "c", environment=environment)
 
 
+def test_relay_that_first_starts_while_the_inviter_is_down_admits_the_founders(deployment):
+    addresses = {name: reserve_address() for name in ("east", "west")}
+    deployment.run_init("--peer=a", "--invite", *(f"--relay={n}={a}" for n, a in addresses.items()))
+    tokens = {name: invite_lab(deployment, "a", name) for name in "bc"}
+    east = deployment.start_relay("east", addresses["east"])
+    a = deployment.start_peer("a", worker_count=0)
+    for name, token in tokens.items():
+        join_lab(deployment, token, name)
+    b, c = map(deployment.start_peer, "bc")
+    wait_for_progress(a, b, c)
+    kill_peer(a)
+    kill_peer(east)
+    west = deployment.start_relay("west", addresses["west"])
+    wait_until(lambda: get_relays(b) == {"c": addresses["west"]})
+    assert "admits only a" in read_output(west)
+    wait_for_progress(b, c)
+    deployment.check_reference()
+
+
 def test_invite_refuses_a_member_an_unreachable_inviter_and_a_lone_run(deployment):
     deployment.run_init("--peer=a", "--invite")
     directory = deployment.directory / "a"

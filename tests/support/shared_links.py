@@ -15,6 +15,7 @@ from burstmesh.testbed.simulator.network import SimulatedLink
 
 TICK_S = 0.05
 FAILOVER_S = 3.0
+"""Of links without a standby. With one, the model's next dial is slower than its activation."""
 
 
 class SharedLink(SimulatedLink):
@@ -71,6 +72,7 @@ class SharedLinks:
     def __init__(self, mesh):
         self._mesh, self._peers = mesh, {peer.name: peer for peer in mesh.peers}
         self.failover_ends_at, self.rate_noise = 0.0, 0.0
+        self.has_standby_links = False
         mesh.network.create_link = partial(SharedLink, self)
         self._advance_flows()
 
@@ -92,7 +94,7 @@ class SharedLinks:
         world.call_later(TICK_S, self._advance_flows)
         for link in [link for link in links if link.relay and not link.relay.process.is_alive]:
             link.abort("the relay has ended")
-            self.failover_ends_at = world.time + FAILOVER_S
+            self.failover_ends_at = world.time + FAILOVER_S * (not self.has_standby_links)
         flows = defaultdict(dict)
         for link in links:
             for resource in link.list_resources() if link.frames else ():

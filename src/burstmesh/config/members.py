@@ -51,6 +51,8 @@ class _MemberFile(Section, frozen=True, kw_only=True):
     """In founders.toml, which every member has, even before its first start or without data/."""
     corpus_digest: str | None = None
     """In founders.toml: that of the run's first files, with which `init` compares a later scan."""
+    inviter_signature: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2})+$")] | None = None
+    """In founders.toml, if they have joined by token: of their keys, for standalone relays."""
     members: tuple[Member, ...]
 
 
@@ -219,6 +221,10 @@ def load_corpus_digest(founders_path: Path) -> str | None:
     return _load_member_file(founders_path).corpus_digest
 
 
+def load_founders_signature(founders_path: Path) -> bytes:
+    return bytes.fromhex(_load_member_file(founders_path).inviter_signature or "")
+
+
 def load_numerics_version(founders_path: Path) -> NumericsVersion:
     return _load_member_file(founders_path).numerics_version or UNSTATED_NUMERICS_VERSION
 
@@ -241,6 +247,7 @@ def format_founders(
     numerics_version: NumericsVersion,
     fork_point: ForkPoint | None = None,
     corpus_digest: str | None = None,
+    inviter_signature: bytes = b"",
 ) -> str:
     return format_toml(
         _MemberFile(
@@ -248,6 +255,7 @@ def format_founders(
             fork_point=fork_point,
             numerics_version=numerics_version,
             corpus_digest=corpus_digest,
+            inviter_signature=inviter_signature.hex() or None,
             members=tuple(founders),
         )
     )

@@ -74,8 +74,7 @@ class LinkProbe:
     def __init__(self, checks: MachineChecks, identity_fields: dict[str, str]) -> None:
         self._checks = checks
         founders_path = checks.directory / FOUNDERS_FILE_NAME
-        self._fork_id = load_fork_id(founders_path)
-        identity = RunIdentity(identity_fields, checks.run, self._fork_id)
+        identity = RunIdentity(identity_fields, checks.run, load_fork_id(founders_path))
         self._protocol = build_mesh_protocol(
             identity, load_members(founders_path), checks.engine.layout
         )
@@ -89,7 +88,7 @@ class LinkProbe:
     async def probe_links(self, wait_s: float | None) -> list[Finding]:
         """With `wait_s`, stay that long for the other labs' probes, and expect every link."""
         checks = self._checks
-        network = MemberNetwork(checks.credential, self._fork_id, checks.config.relays)
+        network = MemberNetwork(checks.credential, checks.directory, checks.config.relays)
         with contextlib.closing(network):
             step = load_membership_step(checks.directory / MEMBERS_FILE_NAME)
             network.relays.is_relay_needed = lambda name: name in self._routes

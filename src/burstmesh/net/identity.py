@@ -1,11 +1,13 @@
 """Member keys, self-signed member certificates, and the worker credentials that they sign."""
 
+import contextlib
 import random
 import secrets
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -109,6 +111,21 @@ def get_certificate_expiry(certificate: str) -> datetime:
 def get_renewal_lifetime(certificate: str) -> timedelta:
     """Return the lifetime that a renewal gives a worker's `certificate`, or 0 if none may."""
     return timedelta(seconds=int(_get_subject_attribute(certificate, NameOID.DN_QUALIFIER) or 0))
+
+
+def sign_bytes(member: Credential, content: bytes) -> bytes:
+    key = serialization.load_pem_private_key(member.key.encode(), None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key.sign(content, ec.ECDSA(hashes.SHA256()))
+
+
+def is_signature_valid(certificate: str, signature: bytes, content: bytes) -> bool:
+    key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
+    if isinstance(key, ec.EllipticCurvePublicKey):
+        with contextlib.suppress(InvalidSignature):
+            key.verify(signature, content, ec.ECDSA(hashes.SHA256()))
+            return True
+    return False
 
 
 def issue_worker_token(

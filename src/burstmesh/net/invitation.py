@@ -98,12 +98,24 @@ async def connect_to_inviter(token: Token, timeout_s: float) -> TlsConnection:
         await asyncio.sleep(RETRY_DELAY_S)
 
 
+async def open_guest_socket(address: str) -> socket.socket:
+    url = get_proxy_url()
+    return await (open_proxy_connection(url, address) if url else open_connection(address, None))
+
+
+async def perform_guest_handshake(secret: bytes, opened: socket.socket) -> TlsConnection:
+    credential = create_guest_credential(secret)
+    context = create_tls_context(credential, [credential.certificate], server_side=False)
+    context.verify_mode = ssl.CERT_NONE  # A token has only the digest of the certificate.
+    connection = TlsConnection(opened, BATCH_BYTES)
+    await connection.perform_handshake(context, "guest")
+    return connection
+
+
 async def _dial_address(token: Token, address: str, delay_s: float) -> TlsConnection:
     await asyncio.sleep(delay_s)
     async with asyncio.timeout(CONNECT_TIMEOUT_S):
-        url = get_proxy_url()
-        opening = open_proxy_connection(url, address) if url else open_connection(address, None)
-        opened = await opening
+        opened = await open_guest_socket(address)
         try:
             # Any other host is taken for a relay, which forwards a second handshake to the inviter.
             if connection := await _greet_host(token, opened) or await _greet_host(token, opened):
@@ -116,11 +128,7 @@ async def _dial_address(token: Token, address: str, delay_s: float) -> TlsConnec
 
 async def _greet_host(token: Token, opened: socket.socket) -> TlsConnection | None:
     """Return the connection if the host that has admitted this guest is the inviter."""
-    credential = create_guest_credential(token.secret)
-    context = create_tls_context(credential, [credential.certificate], server_side=False)
-    context.verify_mode = ssl.CERT_NONE  # The token has only the digest of the certificate.
-    connection = TlsConnection(opened, BATCH_BYTES)
-    await connection.perform_handshake(context, "guest")
+    connection = await perform_guest_handshake(token.secret, opened)
     is_inviter = hash_certificate(connection.get_remote_der()) == token.inviter_digest
     try:
         reply = await connection.receive_message(HANDSHAKE)

@@ -23,8 +23,9 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.link import SocketLink
+from burstmesh.net.relay_founders import SignedFounders, send_founders
 from burstmesh.net.relay_protocol import GuestList, MemberList, RegisteredNames, get_key_name
-from burstmesh.net.transport import Transport
+from burstmesh.net.transport import Transport, start_task
 from burstmesh.runtime import Buffer, Identity, Link, LinkHandler
 
 logger = logging.getLogger(__name__)
@@ -71,6 +72,9 @@ class RelayClient:
         """Why the latest registration with each relay has failed, until one opens."""
         self.is_relay_needed: Callable[[str], bool] = lambda member_name: False
         """Whether to register with that member. Several members without an address always do."""
+        self.signed_founders: SignedFounders | None = None
+        """Sent to each standalone relay that refuses this member."""
+        self._founder_tasks: dict[str, asyncio.Task[None]] = {}
         self._transport = transport
         self._protocol = protocol
         self._own_name = transport.credential.name
@@ -131,7 +135,9 @@ class RelayClient:
 
     def close(self) -> None:
         self._timer.cancel()
-        self._addresses = {}
+        self._addresses, self.signed_founders = {}, None
+        for task in self._founder_tasks.values():
+            task.cancel()
 
     def handle_open(self, link: Link) -> None:
         self.errors.pop(link.remote.name, None)
@@ -149,7 +155,9 @@ class RelayClient:
 
     def handle_close(self, link: Link) -> None:
         relay_name = link.remote.name
-        del self._registrations[relay_name]
+        is_refused = self._registrations.pop(relay_name).is_refused
+        if is_refused and relay_name in self._standalone_addresses:
+            self._send_founders(relay_name)
         self._registered_names.pop(relay_name, None)
         self._suspected_at_bytes.pop(relay_name, None)
         # A relay is not authenticated, so its text must not reach a terminal unescaped.
@@ -175,6 +183,11 @@ class RelayClient:
         }
         for relay_name in self._registrations.keys() - self._addresses.keys():
             self._registrations[relay_name].close()
+
+    def _send_founders(self, address: str) -> None:
+        task = self._founder_tasks.get(address)
+        if self.signed_founders and (task is None or task.done()):
+            self._founder_tasks[address] = start_task(send_founders(address, self.signed_founders))
 
     def _send_member_list(self, link: Link) -> None:
         if link.remote.name in self._standalone_addresses:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
+    Member,
     check_members,
     format_members,
     load_fork_id,
@@ -20,6 +21,7 @@ from burstmesh.config.peer import is_peer_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError, ProtocolError
 from burstmesh.net.identity import create_member_credential, get_subject_id
+from burstmesh.net.relay_founders import serve_founders
 from burstmesh.net.relay_protocol import MemberList, create_relay_protocol, get_key_name
 from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.runtime import AsyncioRuntime
@@ -58,20 +60,24 @@ class StandaloneRelay:
         # TLS requires a key of the server, but no member verifies this one.
         self._transport = Transport(create_member_credential("relay"))
         try:
-            RelayServer(self._transport, self._protocol, self._handle_member_list)
+            self._server = RelayServer(self._transport, self._protocol, self._handle_member_list)
             port = self._transport.listen(listen_address)
             self._adopt_members(self._member_list)  # A read-only directory fails now.
             self._pin_members()
             logger.info("the relay listens on port %d", port)
             if len(members := self._member_list.members) == 1:
-                logger.warning(
-                    "the relay admits only %s until that peer reports the other members; if it is "
-                    "down, copy a member's %s to %s, and start the relay again",
-                    *(members[0].name, MEMBERS_FILE_NAME, self._members_path.parent),
+                logger.info(
+                    "the relay admits only %s until it learns the founders", members[0].name
                 )
+                serve_founders(self._server, members[0], self._handle_founders)
             await runtime.wait_for_failure()
         finally:
             self._transport.close()
+
+    def _handle_founders(self, founders: tuple[Member, ...]) -> None:
+        if len(self._member_list.members) == 1:
+            self._adopt_members(MemberList(0, founders))
+            self._pin_members()
 
     def _handle_member_list(self, key_name: str, report: MemberList) -> None:
         members, step = self._member_list.members, self._member_list.membership_step
@@ -93,6 +99,8 @@ class StandaloneRelay:
         members, step = member_list.members, member_list.membership_step
         replace_file(self._members_path, format_members(members, step).encode())
         self._member_list = member_list
+        if len(members) > 1:
+            self._server.set_guests(None, ())
         self._reports = {
             key_name: report
             for key_name, report in self._reports.items()

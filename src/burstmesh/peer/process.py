@@ -142,7 +142,9 @@ class Peer:
 
     def _open_network(self) -> MemberNetwork:
         opened, fork_id = self._opened, self._opened.stored.identity.fork_id
-        network = self._network = MemberNetwork(opened.credential, fork_id, opened.config.relays)
+        network = self._network = MemberNetwork(
+            opened.credential, opened.directory, opened.config.relays
+        )
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
         self._guests.reload_invitations()

@@ -28,6 +28,7 @@ from burstmesh.errors import InputError, UnavailableError
 from burstmesh.monitoring.status import SOCKET_NAME, serve_status
 from burstmesh.net.identity import load_member_credential
 from burstmesh.net.member_network import MemberNetwork
+from burstmesh.net.relay_founders import sign_founders
 from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import awaits_founders, fetch_founders
@@ -81,7 +82,7 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
         "copy founders.toml and members.toml from a member"
     )
     config = load_peer_config(directory)
-    network = MemberNetwork(load_member_credential(directory), "", config.relays)
+    network = MemberNetwork(load_member_credential(directory), directory, config.relays)
     try:
         network.set_members(load_members(directory / MEMBERS_FILE_NAME), 0)
         guests = GuestServer(directory, network)
@@ -108,6 +109,8 @@ def _save_founders(directory: Path) -> None:
         if accepts_founders(directory) and _have_all_joined(directory):
             founders, path = list_joined_founders(directory), directory / FOUNDERS_FILE_NAME
             version, corpus_digest = load_numerics_version(path), load_corpus_digest(path)
-            replace_file(path, format_founders(founders, "", version, None, corpus_digest).encode())
+            signature = sign_founders(load_member_credential(directory), founders)
+            text = format_founders(founders, "", version, None, corpus_digest, signature)
+            replace_file(path, text.encode())
             replace_file(directory / MEMBERS_FILE_NAME, format_members(founders).encode())
             (directory / FOUNDING_FILE_NAME).unlink()
