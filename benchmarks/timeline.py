@@ -2,7 +2,7 @@
 
 Times are in seconds since the previous step's complete gradient. `ends` has the 10th, 50th and 90th
 percentile and the maximum of the attempts' end times. `cpu` is their median CPU time. `last` has
-the start, end and CPU time of the last ones. Each pool event has its count, and its first and latest times.
+the start, end and CPU time of the last ones. A pool event has its count, first and last times.
 """
 
 import argparse
