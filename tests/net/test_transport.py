@@ -8,13 +8,14 @@ import random
 import resource
 import socket
 import ssl
+import sys
 
 import msgspec
 import pytest
 
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
-from burstmesh.net import sockets
+from burstmesh.net import short_calls, sockets
 from burstmesh.net import transport as transport_module
 from burstmesh.net.connection import BATCH_BYTES, MEMBER_BATCH_BYTES
 from burstmesh.net.credential import parse_token
@@ -374,18 +375,25 @@ async def test_worker_connections_leave_descriptors_for_members(monkeypatch):
     assert (await Node(CREDENTIALS["b"]).connect(a)).is_open
 
 
+@pytest.mark.parametrize("has_handle", [True, False])
 @run_on_loop
-async def test_a_small_message_takes_one_call_into_openssl(monkeypatch):
+async def test_records_keep_the_gil_unless_openssl_is_linked_statically(has_handle, monkeypatch):
+    if not has_handle:
+        monkeypatch.setattr(short_calls, "find_openssl_handle", lambda session: None)
+    elif "_ssl" in sys.builtin_module_names:
+        pytest.skip("this Python links OpenSSL statically")
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     link, record_sizes = await a.connect(b), []
     read_record = ssl.SSLObject.read
 
     def record_read(session, *arguments):
-        record_sizes.append(len(plaintext := read_record(session, *arguments)))
-        return plaintext
+        record_sizes.append(count := read_record(session, *arguments))
+        return count
 
     monkeypatch.setattr(ssl.SSLObject, "read", record_read)
-    monkeypatch.delattr(ssl.SSLObject, "pending")
     link.send(Note(1))
     await wait_until(lambda: b.messages)
-    assert record_sizes.count(len(PROTOCOL.encode_head(Note(1)))) == 1
+    assert record_sizes.count(len(PROTOCOL.encode_head(Note(1)))) == (not has_handle)
+    link.send(Note(2), payload := os.urandom(1_234_567))
+    await wait_until(lambda: len(b.messages) == 2)
+    assert bytes(b.messages[1][-1]) == payload and bool(record_sizes) != has_handle

@@ -6,9 +6,12 @@ import ssl
 import threading
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from burstmesh.net import sockets
 from burstmesh.net.credential import Revocations, get_fork_label, list_credential_digests
 from burstmesh.net.frames import FrameParser, WireProtocol
+from burstmesh.net.short_calls import RecordCipher, receive_bytes, send_bytes
 from burstmesh.runtime import Buffer
 
 BATCH_BYTES = 1 << 17
@@ -94,7 +97,10 @@ class Connection:
         """Send as much of the written data as the kernel accepts."""
         if unsent := self._unsent:
             try:
-                count = self.socket.sendmsg(unsent, (), socket.MSG_NOSIGNAL)
+                if sum(map(len, unsent)) <= RECORD_BYTES:
+                    count = send_bytes(self.socket, b"".join(unsent))
+                else:
+                    count = self.socket.sendmsg(unsent, (), socket.MSG_NOSIGNAL)
             except BlockingIOError:
                 return
             while unsent and count >= len(unsent[0]):
@@ -119,8 +125,12 @@ class Connection:
         if data := self._received_data[: len(buffer)]:
             buffer[: len(data)], self._received_data = data, self._received_data[len(data) :]
             return len(data)
+        return self._read_socket(buffer, keeps_gil=len(buffer) < RECORD_BYTES)
+
+    def _read_socket(self, buffer: memoryview, keeps_gil: bool) -> int:
+        """A payload may be in a spill file, whose page faults must not hold the GIL."""
         try:
-            count = self.socket.recv_into(buffer)
+            count = (receive_bytes if keeps_gil else socket.socket.recv_into)(self.socket, buffer)
         except BlockingIOError:
             return 0
         if not count:
@@ -169,6 +179,7 @@ class TlsConnection(Connection):
             self._receive_ciphertext()
         self.write()
         await self.wait_until_flushed()
+        self._cipher = RecordCipher(session)
         certificate: Any = session.getpeercert()
         if not certificate:  # The context verifies none, so the remote has no identity.
             return RemoteCertificate(b"", {}, 0.0, session.context)
@@ -190,7 +201,10 @@ class TlsConnection(Connection):
     def write(self, *parts: Buffer) -> None:
         with self._session_lock:
             for part in filter(None, parts):
-                self._session.write(part)
+                if len(part) <= RECORD_BYTES:
+                    self._cipher.encrypt_record(bytes(part))
+                else:
+                    self._session.write(part)
             ciphertext = self._outgoing.read()
         super().write(ciphertext)
 
@@ -205,32 +219,30 @@ class TlsConnection(Connection):
         return count
 
     def _decrypt_into(self, buffer: memoryview) -> int:
-        """Take whole records from OpenSSL, since each call into it releases the GIL."""
-        session: Any = self._session
-        count, size = 0, len(buffer)
-        with self._session_lock, contextlib.suppress(ssl.SSLWantReadError):
-            while count < size:
-                if self._plaintext:
-                    plaintext = self._plaintext[: size - count]
-                    buffer[count : count + len(plaintext)] = plaintext
-                    self._plaintext = self._plaintext[len(plaintext) :]
-                    count += len(plaintext)
-                    continue
-                if not self._incoming.pending:
-                    break
-                if size - count >= RECORD_BYTES:
-                    record_bytes = session.read(RECORD_BYTES, buffer[count:])
-                    count += record_bytes
-                else:
-                    self._plaintext = memoryview(session.read(RECORD_BYTES))
-                    record_bytes = len(self._plaintext)
-                if not record_bytes:
-                    raise ConnectionError("closed by the remote")
+        plaintext = self._plaintext or self._decrypt_records(len(buffer))
+        count = min(len(buffer), len(plaintext))
+        if count < RECORD_BYTES:
+            buffer[:count] = plaintext[:count]
+        else:  # This releases the GIL, as `_read_socket` does.
+            np.copyto(np.frombuffer(buffer, np.uint8, count), plaintext[:count])
+        rest = plaintext[count:]
+        self._plaintext = rest if self._plaintext and rest else memoryview(bytes(rest))
         return count
+
+    def _decrypt_records(self, byte_count: int) -> memoryview:
+        """Return a view of the thread's scratch, with whole records until `byte_count` is met."""
+        scratch = _get_scratch(self.batch_bytes + RECORD_BYTES)
+        count, limit = 0, min(byte_count, self.batch_bytes)
+        with self._session_lock, contextlib.suppress(ssl.SSLWantReadError):
+            while count < limit and self._incoming.pending:
+                if not (record_bytes := self._cipher.decrypt_record(scratch[count:])):
+                    raise ConnectionError("closed by the remote")
+                count += record_bytes
+        return scratch[:count]
 
     def _receive_ciphertext(self) -> int:
         scratch = _get_scratch(self.batch_bytes)
-        count = super().receive_into(scratch)
+        count = self._read_socket(scratch, keeps_gil=True)
         self._is_drained = count < len(scratch)
         with self._session_lock:
             return self._incoming.write(scratch[:count])

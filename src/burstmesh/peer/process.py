@@ -50,8 +50,9 @@ from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.version import get_version
 
 POLL_INTERVAL_S = 1.0
-GIL_SWITCH_INTERVAL_S = 0.0005
-"""After each kernel call, a job thread waits up to this long for the GIL (journal/muon.md)."""
+GIL_SWITCH_INTERVAL_S = 0.002
+"""After each kernel call, a job thread waits up to this long for the GIL. With less, the event
+thread loses it so often that its messages queue up (journal/gil-convoy.md)."""
 
 logger = logging.getLogger(__name__)
 
