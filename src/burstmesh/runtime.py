@@ -69,6 +69,8 @@ class LinkStatistics(NamedTuple):
     relay_name: str | None = None
     """The member's name, or the standalone relay's HOST:PORT, if one forwards the link. Round trips
     and acknowledgements then end at that host."""
+    arrived_bytes: int = 0
+    """What the kernel has received, or 0 if unknown. A busy process reads that late, in bursts."""
 
 
 class Traffic(NamedTuple):

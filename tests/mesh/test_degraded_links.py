@@ -7,7 +7,6 @@ from tests.mesh.test_wan_plans import create_mesh
 from tests.support.lab_model import Lab, ModelMesh
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier rate counts for 180 s")
 @pytest.mark.parametrize("rate_share", [0.6, 0.3])
 def test_a_moderately_slower_link_loses_its_chunks_within_three_steps(rate_share):
     mesh = create_mesh([Lab(link_share=0.3) for _ in range(4)])
@@ -18,7 +17,6 @@ def test_a_moderately_slower_link_loses_its_chunks_within_three_steps(rate_share
     assert len(mesh.plans[8].owners.get("p03", ())) < 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout assumes 16 s a shard")
 @pytest.mark.parametrize(
     "pairs",
     [list_pairs("p01", "p02"), list_pairs("p00", "p01") | list_pairs("p00", "p02")],

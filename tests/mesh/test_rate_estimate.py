@@ -17,8 +17,10 @@ def add_ticks(link_rate, tick_count, bytes_per_s, is_saturated):
 def test_slow_samples_do_not_hide_a_rate_that_the_link_has_recently_sustained():
     link_rate = LinkRate()
     assert add_ticks(link_rate, 20, RATE, False) is None
-    assert add_ticks(link_rate, 100, RATE / 3, True) == pytest.approx(RATE)
-    assert add_ticks(link_rate, 900, RATE / 3, True) == pytest.approx(RATE / 3)
+    assert add_ticks(link_rate, 60, RATE / 3, True) == pytest.approx(RATE)
+    assert link_rate.report.latest_bytes_per_s == pytest.approx(RATE / 3)
+    assert add_ticks(link_rate, 2000, RATE / 3, False) == pytest.approx(RATE)
+    assert add_ticks(link_rate, 30, RATE / 3, True) == pytest.approx(RATE / 3)
 
 
 @pytest.fixture
@@ -45,8 +47,10 @@ def test_bursts_of_acknowledgements_do_not_raise_the_estimate(link_rate):
 def test_only_a_lasting_backlog_lowers_the_estimate(link_rate):
     assert add_ticks(link_rate, 500, 0.6 * RATE, False) == pytest.approx(RATE)
     assert add_ticks(link_rate, 15, 0.6 * RATE, True) == pytest.approx(RATE)
-    assert add_ticks(link_rate, 900, 0.6 * RATE, True) == pytest.approx(0.6 * RATE)
-    assert add_ticks(link_rate, 30, 0.1 * RATE, True) == pytest.approx(0.1 * RATE)
+    assert add_ticks(link_rate, 70, 0.6 * RATE, True) == pytest.approx(0.6 * RATE)
+    add_ticks(link_rate, 30, 0.1 * RATE, True)
+    assert link_rate.report.latest_bytes_per_s == pytest.approx(0.1 * RATE)
+    assert add_ticks(link_rate, 60, 0.1 * RATE, True) == pytest.approx(0.1 * RATE)
 
 
 @pytest.mark.parametrize("ratio", [1.5, 5])

@@ -218,6 +218,7 @@ class ModelMesh:
         reports_remaining=True,
         has_shared_links=False,
         gradient_delay=0,
+        chunk_count=48,
     ):
         self.seed, self.noise, self.reports_remaining = seed, noise, reports_remaining
         self.factors = {}
@@ -228,7 +229,7 @@ class ModelMesh:
         self.records = {}
         self.world = World(seed)
         self.network = Network(self.world)
-        layout = Layout([[TensorSpec("weights", (48 * 8, BLOCK_SIZE))]], CHUNK_SIZE)
+        layout = Layout([[TensorSpec("weights", (chunk_count * 8, BLOCK_SIZE))]], CHUNK_SIZE)
         base = create_scenario(0)
         run = replace(
             base.run,

@@ -76,6 +76,4 @@ def _get_broadcast_fields(heartbeat: Heartbeat) -> tuple[object, ...]:
         heartbeat.membership,
         heartbeat.approvals,
         heartbeat.faults,
-        heartbeat.speed.uplink.is_full,
-        heartbeat.speed.downlink.is_full,
     )

@@ -181,6 +181,8 @@ class RateReport(_Report, frozen=True):
     peak_bytes_per_s: float = 0.0
     is_full: bool = False
     """The link is carrying about `bytes_per_s` now."""
+    latest_bytes_per_s: float | None = None
+    """The rate under the latest backlogs, if contention or a slowdown has made that lower."""
 
 
 class ProbeRequest(_Report, frozen=True):

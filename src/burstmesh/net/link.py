@@ -23,7 +23,7 @@ from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
-from burstmesh.net.sockets import is_local, measure_round_trip
+from burstmesh.net.sockets import count_arrived_bytes, is_local, measure_round_trip
 from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, Stream
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 
@@ -164,8 +164,12 @@ class SocketLink:
         self._schedule_flush()
 
     def get_statistics(self) -> LinkStatistics:
-        """The kernel is asked only while sent bytes are unacknowledged."""
-        sent_bytes = self.sent_bytes
+        """The kernel is asked for acknowledgements only while sent bytes are unacknowledged."""
+        sent_bytes, arrived_bytes = self.sent_bytes, 0
+        if self.is_open and self.remote.role == "member":
+            arrived_bytes = sum(
+                count_arrived_bytes(s.connection.socket) for s in self.streams.values()
+            )
         if self.is_open and (self._round_trip_s is None or sent_bytes != self._acknowledged_bytes):
             sockets = (stream.connection.socket for stream in self.streams.values())
             self._round_trip_s = min(map(measure_round_trip, sockets))
@@ -178,6 +182,7 @@ class SocketLink:
             self.is_same_host,
             self.has_connected,
             self.relay_name,
+            arrived_bytes,
         )
 
     def measure_acknowledged_bytes(self, tolerance_bytes: int = 0) -> int:

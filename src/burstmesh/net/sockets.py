@@ -37,6 +37,8 @@ _TCP_NOTSENT_LOWAT = 25
 
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
 _TCP_INFO = struct.Struct("=68xI")
+# The same, up to tcpi_bytes_received.
+_TCP_RECEIVED_INFO = struct.Struct("=128xQ")
 # Linux's struct ucred: the process, user and group ids.
 _PEER_CREDENTIALS = struct.Struct("=iII")
 
@@ -145,10 +147,19 @@ def set_tuning_option(connection: socket.socket, level: int, option: int, value:
 
 def measure_round_trip(connection: socket.socket) -> float:
     """Return the kernel's smoothed round-trip time in seconds, or 0 if it reports none."""
+    return _read_tcp_info(connection, _TCP_INFO) / 1e6
+
+
+def count_arrived_bytes(connection: socket.socket) -> int:
+    """Return the bytes that TCP has received, read or not, or 0 if the kernel reports none."""
+    return _read_tcp_info(connection, _TCP_RECEIVED_INFO)
+
+
+def _read_tcp_info(connection: socket.socket, field: struct.Struct) -> int:
     with contextlib.suppress(OSError, struct.error):
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        return int(_TCP_INFO.unpack(info)[0]) / 1e6
-    return 0.0
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size)
+        return int(field.unpack(info)[0])
+    return 0
 
 
 def count_unacknowledged_bytes(connection: socket.socket) -> int:

@@ -35,7 +35,8 @@ logger = logging.getLogger(__name__)
 class _Stall:
     owed_count: int
     later_count: int
-    """At the last progress: the link's owed chunks, and its recipient's chunks of later steps."""
+    reported_at: float
+    """At the last progress: the link's owed chunks, and its recipient's later chunks and clock."""
     duration_s: float = 0.0
 
 
@@ -58,12 +59,12 @@ class DeliveryMonitor:
         self,
         plan: Plan,
         owed_counts: Mapping[tuple[str, str], int],
-        step_s: float,
+        age_s: float,
         peers: Heartbeats,
         majority: int,
         now: float,
     ) -> set[str]:
-        """Add a sample of the first uncommitted step, whose predicted time is `step_s`.
+        """Add a sample of the first uncommitted step, which began `age_s` ago.
 
         Return the excluded labs if a link has just been lost.
         """
@@ -74,6 +75,8 @@ class DeliveryMonitor:
         leaders = (name for name in awaited if peers[name].vote.ballot)
         if awaited.isdisjoint({*plan.owners, *plan.list_contributors(), *leaders}):
             return set()
+        stalls = (self._stalls[link] for link in owed_counts if link in self._stalls)
+        step_s = age_s - max((stall.duration_s for stall in stalls), default=0.0)
         limit_s = max(self._min_stall_s, step_s / 2)
         min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
         min_later_count = min_progress * sum(map(len, plan.owners.values()))
@@ -87,8 +90,13 @@ class DeliveryMonitor:
             ):
                 stall.duration_s += elapsed_s
             else:
-                self._stalls[link] = _Stall(count, later_count)
-        durations_s = {link: self._stalls[link].duration_s for link in owed_counts}
+                self._stalls[link] = _Stall(count, later_count, peers[link[1]].links.sent_at)
+        # A busy recipient reports rarely, so only the time that it has reported counts.
+        durations_s = {
+            link: min(stall.duration_s, peers[link[1]].links.sent_at - stall.reported_at)
+            for link, stall in self._stalls.items()
+            if link in owed_counts
+        }
         if max(durations_s.values()) <= limit_s:
             return set()
         # Links do not all begin to stall at the same instant.

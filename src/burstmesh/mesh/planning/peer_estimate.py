@@ -70,7 +70,15 @@ def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -
         fastest_rate = median_high(rates.values())
     median_rate = median_high(rates.get(name, fastest_rate) for name in reports)
     rates |= dict.fromkeys(unmeasured_names & probed_names, fastest_rate)
-    return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
+    # A slowdown of all links reaches their estimates at different times, and `latest` ones first.
+    latest = {n: reports[n].latest_bytes_per_s or rate for n, rate in rates.items()}
+    min_rate = median_high(latest.get(name, fastest_rate) for name in reports) / LINK_NOISE_RATIO
+    distinct_rates = {
+        name: rate
+        for name, rate in rates.items()
+        if rate <= min_rate or latest[name] >= LINK_NOISE_RATIO * median_rate
+    }
+    return {name: distinct_rates.get(name, median_rate) for name in reports}
 
 
 def _estimate_traffic_costs(speeds: Mapping[str, SpeedReport]) -> dict[str, float]:

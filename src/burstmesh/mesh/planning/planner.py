@@ -37,6 +37,7 @@ from burstmesh.mesh.planning.step_model import (
     Workload,
     estimate_step_s,
 )
+from burstmesh.mesh.planning.step_times import StepTimes
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
@@ -82,7 +83,7 @@ class Planner:
         self._choice = PlanChoice(self._chunk_sizes)
         self._conditions: dict[int, object] = {}
         """Those under which this leader last checked each step's plan."""
-        self._predictions_s: dict[int, float] = {}
+        self._times = StepTimes()
         self._provisional_steps: set[int] = set()
         """Their plans were made without core counts."""
         self._max_core_counts: dict[str, int] = {}
@@ -128,7 +129,7 @@ class Planner:
         first_step = peers[leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._conditions = {step: c for step, c in self._conditions.items() if step >= first_step}
-        self._predictions_s = {s: t for s, t in self._predictions_s.items() if s >= first_step}
+        self._times.record_commit(first_step - 1, now)
         self._provisional_steps = {s for s in self._provisional_steps if s >= first_step - 1}
         is_large = sum(h.pool.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
         self._pool_names = {
@@ -145,7 +146,7 @@ class Planner:
         # The step that needs the first one's gradient is planned late, to use its measurements.
         finished_count = peers[leader].get_finished_mask(first_step).bit_count()
         is_due = 2 * finished_count > len(self._chunk_sizes) or first_step + 2 in plans
-        is_due |= self._predictions_s.get(first_step, 0.0) < SHORT_STEP_S
+        is_due |= self._times.predictions_s.get(first_step, 0.0) < SHORT_STEP_S
         last_step = min(first_step + 1 + delay * is_due, peers[leader].last_step)
         for step in range(first_step, last_step + 1):
             plan = plans.get(step)
@@ -160,7 +161,9 @@ class Planner:
                 break
             workload = self._estimate_workload(step, member_count, gradient_bytes)
             is_begun = any(heartbeat.pool.has_begun(step) for heartbeat in peers.values())
-            if plan and is_begun and step == first_step:
+            if plan and plan.assignments and is_begun:
+                self._times.record_start(step, now)
+            if plan and plan.assignments and is_begun and step == first_step:
                 self.is_leader_late = leader in self._check_deliveries(plan, usable, workload)
             excluded = self._deliveries.find_excluded_labs(usable, workload.majority, now)
             usable = {n: h for n, h in usable.items() if n == leader or n not in excluded}
@@ -191,7 +194,8 @@ class Planner:
         if gradient_bytes > MIN_CODED_BYTES * len(self._chunk_sizes):
             gradient_bytes = round(CODED_SHARE * gradient_bytes)
         window = step - self._run.get_version_step(step)
-        return estimate_workload(shard_count, gradient_bytes, majority, window)
+        workload = estimate_workload(shard_count, gradient_bytes, majority, window)
+        return workload._replace(error_s=self._times.error_s)
 
     def _check_deliveries(self, plan: Plan, usable: Heartbeats, workload: Workload) -> set[str]:
         failovers = {
@@ -199,17 +203,14 @@ class Planner:
         } - self._cut_links
         counts = count_owed_chunks(plan, workload.shard_count, usable)
         counts = {link: count for link, count in counts.items() if frozenset(link) not in failovers}
-        if plan.step not in self._predictions_s:  # An earlier leader has planned it.
+        if plan.step not in self._times.predictions_s:  # An earlier leader has planned it.
             labs = estimate_labs(usable, plan.step, workload.gradient_bytes)
             division = solve_step(labs, workload, labs)
-            self._predictions_s[plan.step] = estimate_step_s(labs, workload, division)
+            self._times.predictions_s[plan.step] = estimate_step_s(labs, workload, division)
+        now = self._runtime.get_time()
+        age_s = self._times.get_age_s(plan.step, now)
         return self._deliveries.check_deliveries(
-            plan,
-            counts,
-            self._predictions_s[plan.step],
-            usable,
-            workload.majority,
-            self._runtime.get_time(),
+            plan, counts, age_s, usable, workload.majority, now
         )
 
     def _find_cut_links(self, peers: Heartbeats, timeout_s: float) -> None:
@@ -273,7 +274,7 @@ class Planner:
         last_plan = plan if plan and plan.assignments else previous
         assignments, chunks = self._choice.plan_step(step, labs, workload, owners, last_plan)
         self._conditions[step] = (conditions, tuple(assignments), chunks)
-        self._predictions_s[step] = self._choice.step_s
+        self._times.predictions_s[step] = self._choice.step_s
         self._provisional_steps = self._provisional_steps - {step} | (set() if pools else {step})
         self.is_leader_link_slow = _is_slow_leader(leader, labs, workload, self._choice.step_s)
         return assignments, chunks
@@ -283,6 +284,8 @@ class Planner:
         repair = self._repairs.setdefault(plan.step, StepRepair(workload))
         later_plans = [later for step, later in self._get_plans().items() if step > plan.step]
         assignments = repair.repair_assignments(plan, usable, later_plans, self._runtime.get_time())
+        if set(assignments) - set(plan.assignments):
+            self._times.record_repair(plan.step)
         contributors = {a.name for a in assignments if not a.is_probe and a.name in usable}
         possible_owners = self._list_possible_owners(usable, contributors, leader)
         owners = {name: chunks for name, chunks in plan.owners.items() if name in possible_owners}

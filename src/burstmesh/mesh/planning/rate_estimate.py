@@ -19,10 +19,11 @@ NOISE_RATIO = 1.15
 REFUTATION_RATIO = 2.0
 """A rate above this multiple of the estimate replaces it at once."""
 SUSTAINED_BLOCKS = 3
-SUSTAINED_MEMORY_S = 180.0
-MAX_CONTENTION_RATIO = 4.0
-"""Slow start, and contention with the pool's traffic, lower a sample by up to this factor."""
+SUSTAINED_MEMORY_S = 15.0
+"""In seconds of saturation. Slow start and a peer's contended CPU lower samples for less time."""
 STEP_SAMPLE_COUNT = 5
+LAN_SAMPLE_COUNT = 128
+"""Few steps fill a LAN. Until its old samples expire, a slower one shows as the pool's overrun."""
 
 
 class _Block:
@@ -49,8 +50,8 @@ class _SustainedRate:
         self._maxima: deque[tuple[float, float]] = deque()
         """The time and rate of each median that no later one has reached."""
 
-    def add_tick(self, elapsed_s: float, block_rate: float | None) -> float:
-        self._time_s += elapsed_s
+    def add_tick(self, saturated_s: float, block_rate: float | None) -> float:
+        self._time_s += saturated_s
         if block_rate:
             self._blocks.append(block_rate)
             rate = median(self._blocks)
@@ -65,7 +66,7 @@ class _SustainedRate:
 class LinkRate:
     """The median of the latest rates at saturation. Any other rate only raises it.
 
-    A higher rate that the link has recently sustained replaces it, unless the link has failed.
+    A higher rate that the link has sustained replaces it, until a lasting backlog refutes that.
     """
 
     def __init__(self) -> None:
@@ -79,7 +80,7 @@ class LinkRate:
 
     def add_tick(self, elapsed_s: float, byte_count: int, is_saturated: bool) -> None:
         estimate, rate = self.report.bytes_per_s, self._block.add_tick(elapsed_s, byte_count)
-        sustained_rate = self._sustained.add_tick(elapsed_s, rate)
+        sustained_rate = self._sustained.add_tick(elapsed_s * is_saturated, rate)
         if rate and estimate and rate > REFUTATION_RATIO * estimate:
             self._samples.extend([rate] * SAMPLE_COUNT)
             self._probe_samples.clear()
@@ -92,14 +93,13 @@ class LinkRate:
             self._add_sample(rate)
         self._ticks.append((elapsed_s, byte_count))
         window_s, window_bytes = map(sum, zip(*self._ticks, strict=True))
+        peak_rate = max(self.report.peak_bytes_per_s, window_bytes / max(window_s, BLOCK_S / 2))
         estimate = median_high(self._samples) if len(self._samples) >= self._min_count else None
-        if estimate and NOISE_RATIO < sustained_rate / estimate < MAX_CONTENTION_RATIO:
-            estimate = sustained_rate
-        self.report = RateReport(
-            estimate,
-            max(self.report.peak_bytes_per_s, window_bytes / max(window_s, BLOCK_S / 2)),
-            is_full=estimate is not None and window_bytes >= FULL_SHARE * estimate * window_s,
-        )
+        latest_rate = None
+        if estimate and sustained_rate > NOISE_RATIO * estimate:
+            estimate, latest_rate = sustained_rate, estimate
+        is_full = estimate is not None and window_bytes >= FULL_SHARE * estimate * window_s
+        self.report = RateReport(estimate, peak_rate, is_full, latest_rate)
 
     def start_probe(self) -> None:
         self._probe_samples.clear()
@@ -138,10 +138,13 @@ class PeakRate:
 class StepSamples:
     """One sample for each of the latest steps. A step without one still ages the others."""
 
-    def __init__(self, summarize: Callable[[list[float]], float] = median) -> None:
+    def __init__(
+        self, summarize: Callable[[list[float]], float] = min, count: int = STEP_SAMPLE_COUNT
+    ) -> None:
+        """The default suits durations, which other work on the machine only lengthens."""
         self.estimate: float | None = None
         self._summarize = summarize
-        self._samples: deque[float | None] = deque(maxlen=STEP_SAMPLE_COUNT)
+        self._samples: deque[float | None] = deque(maxlen=count)
 
     def add_sample(self, sample: float | None) -> None:
         self._samples.append(sample)
@@ -156,7 +159,7 @@ class LanRate:
     """
 
     def __init__(self) -> None:
-        self.bytes_per_s = StepSamples(max)
+        self.bytes_per_s = StepSamples(max, LAN_SAMPLE_COUNT)
         self._block, self._has_backlog = _Block(), False
         self._peak_rate = self._saturated_rate = self._sent_bytes = 0.0
 

@@ -48,7 +48,7 @@ def solve_step(labs: Labs, workload: Workload, possible_owners: Collection[str])
     names = [name for name in pools if name not in lagging]
     reduced = _divide_among(labs, workload, names, possible_owners)
     step_s, reduced_s = (estimate_step_s(labs, workload, d) for d in (division, reduced))
-    return reduced if reduced_s < (1 - EXCLUSION_GAIN) * step_s else division
+    return reduced if reduced_s + workload.error_s < (1 - EXCLUSION_GAIN) * step_s else division
 
 
 def find_lagging_labs(labs: Labs, workload: Workload, division: Division) -> dict[str, int]:
@@ -122,6 +122,7 @@ def _divide_shards(model: StepModel, transfer_s: float) -> dict[str, int]:
         step_s = _find_min_time_s(
             lambda time_s: sum(c.count_shards(time_s) for c in cycles.values()) >= shard_count
         )
+        step_s += model.workload.error_s
         limits = {name: cycle.count_shards(step_s) for name, cycle in cycles.items()}
         names = [n for n, c in cycles.items() if c.count_shards(step_s / (1 - EXCLUSION_GAIN))]
         counts = Counter(names if len(names) <= shard_count else ())

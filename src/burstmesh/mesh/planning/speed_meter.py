@@ -1,7 +1,7 @@
 """Measures this peer's WAN link in each direction, its LAN and its CPU, each by itself.
 
 Data that waits between two members shows a full link at one of their ends. A peer takes it for its
-own only if data waits on most of its links, and their other ends are not known to be full.
+own only if data waits on nearly all of its links, and their other ends are not known to be slower.
 """
 
 import math
@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import Heartbeat, Plan, ProbeRequest, RateReport, SpeedReport
 from burstmesh.mesh.planning.link_probe import PROBE_GRADIENTS, PROBE_S, PaddingSender
+from burstmesh.mesh.planning.peer_estimate import LINK_NOISE_RATIO
 from burstmesh.mesh.planning.rate_estimate import (
     LanRate,
     LinkRate,
@@ -24,6 +25,7 @@ from burstmesh.runtime import Link
 SLOW_START_ROUND_TRIPS = 8
 """TCP needs about this long to reach the rate of a link that was idle."""
 MAX_SLOW_START_S = 0.8
+SATURATED_LINK_SHARE = 0.75
 MAX_POOL_SHARE = 0.25
 """With more pool traffic than this, a backlog may be due to the peer's interface or its CPU."""
 
@@ -142,9 +144,11 @@ class SpeedMeter:
     def _is_saturated(
         self, own_end: RateReport, remote_ends: Collection[RateReport], partner_count: int
     ) -> bool:
-        is_first_sample = self._probed_until is not None and own_end.bytes_per_s is None
-        link_count = sum(is_first_sample or not end.is_full for end in remote_ends)
-        return 2 * link_count > max(partner_count, min(2, len(self._list_direct_names())))
+        """A full end that was once as fast as this one may show a slowdown of both."""
+        max_rate = (own_end.bytes_per_s or 0.0) / LINK_NOISE_RATIO
+        link_count = sum(not end.is_full or end.peak_bytes_per_s > max_rate for end in remote_ends)
+        min_count = 2 if len(self._list_direct_names()) > 1 else 1
+        return link_count >= max(SATURATED_LINK_SHARE * partner_count, min_count)
 
     def _sample_links(self, now: float) -> tuple[int, int]:
         """Return the bytes that members have acknowledged and sent since the last tick."""
@@ -157,9 +161,10 @@ class SpeedMeter:
             state = self._links[name] = state if state and state.link is link else _LinkState(link)
             statistics = link.get_statistics()
             sent_bytes += statistics.acknowledged_bytes - state.acknowledged_bytes
-            received_bytes += statistics.received_bytes - state.received_bytes
+            arrived_bytes = statistics.arrived_bytes or statistics.received_bytes
+            received_bytes += arrived_bytes - state.received_bytes
             state.acknowledged_bytes = statistics.acknowledged_bytes
-            state.received_bytes = statistics.received_bytes
+            state.received_bytes = arrived_bytes
             state.is_relayed = statistics.relay_name is not None
             # Socket buffers can hold seconds of a slow link's traffic, so they count as its queue.
             pending, round_trip_s = state.unacknowledged, statistics.round_trip_s or 0.0

@@ -64,6 +64,8 @@ class Workload(NamedTuple):
     majority: int
     window: int = 1
     """The number of steps that are open at once."""
+    error_s: float = 0.0
+    """By how much steps have exceeded their predictions. A lab may be that late at no cost."""
 
 
 class Division(NamedTuple):
