@@ -31,6 +31,7 @@ from burstmesh.mesh.messages import (
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.rate_estimate import MergeTimer
+from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
@@ -81,6 +82,8 @@ class AllReduce:
         step_id: StepId,
         epoch: int,
         holds: StepHolds,
+        jobs: PriorityJobs,
+        coding_jobs: PriorityJobs,
         merge_timer: MergeTimer,
         has_backlog: Callable[[str], bool],
         is_collecting_earlier_sum: Callable[[str], bool],
@@ -101,7 +104,8 @@ class AllReduce:
         self._min_committed_step = get_min_committed_step(run, step_id.step)
         self._layout = layout
         self._neighbors = neighbors
-        self._sender = ChunkSender(runtime, layout, neighbors)
+        self._jobs = jobs
+        self._sender = ChunkSender(coding_jobs, layout, neighbors)
         self._on_finished = on_finished
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
@@ -293,7 +297,7 @@ class AllReduce:
 
         self._claimed_mask |= 1 << index
         self._merge_timer.start_merge(self._runtime.get_time())
-        self._runtime.submit("all_reduce", merge_sums, finish_merge)
+        self._jobs.submit_job((step, 0), merge_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
         size = self._layout.gradient_chunks[message.gradient_index].size
@@ -314,7 +318,7 @@ class AllReduce:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
-        self._runtime.submit("all_reduce", decode_intact_chunk, finish_check)
+        self._jobs.submit_job((self.step_id.step, 1), decode_intact_chunk, finish_check)
 
     def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:
         self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
@@ -351,7 +355,7 @@ class AllReduce:
                 self._on_corruption()
 
         if chunks or sums:
-            self._runtime.submit("all_reduce", are_intact, finish_check)
+            self._jobs.submit_job((self.step_id.step, 1), are_intact, finish_check)
 
     def _send_to_all(self) -> None:
         for name in [self._neighbors.name, *self._neighbors.reachable]:

@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
 from burstmesh.mesh.neighbors import Neighbors
+from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import encode_sum
 from burstmesh.model.layout import Layout
-from burstmesh.runtime import Buffer, Runtime
+from burstmesh.runtime import Buffer, Priority
 
 MIN_CODED_BYTES = 1 << 14
 """Coding a smaller payload would save less than one packet."""
@@ -17,8 +18,8 @@ MIN_CODED_BYTES = 1 << 14
 class ChunkSender:
     """To the protocol, the time in the job's queue is a delay of the network."""
 
-    def __init__(self, runtime: Runtime, layout: Layout, neighbors: Neighbors) -> None:
-        self._runtime = runtime
+    def __init__(self, jobs: PriorityJobs, layout: Layout, neighbors: Neighbors) -> None:
+        self._jobs = jobs
         self._layout = layout
         self._neighbors = neighbors
         self._recipients: dict[int, list[tuple[str, PoolSum | FinishedChunk]]] = {}
@@ -35,7 +36,8 @@ class ChunkSender:
         if id(packed) not in self._recipients:
             size = self._layout.gradient_chunks[message.gradient_index].size
             encode = partial(encode_sum, packed, size)
-            self._runtime.submit("coding", encode, partial(self._finish_coding, packed))
+            finish = partial(self._finish_coding, packed)
+            self._jobs.submit_job(_get_priority(message), encode, finish)
         self._recipients.setdefault(id(packed), []).append((name, message))
 
     def _finish_coding(self, packed: Buffer, coded: Buffer | None) -> None:
@@ -43,8 +45,10 @@ class ChunkSender:
             self._queue_payload(name, replace(message, is_coded=bool(coded)), coded or packed)
 
     def _queue_payload(self, name: str, message: PoolSum | FinishedChunk, payload: Buffer) -> None:
-        """Older steps go first. Within a step, pool sums do, since they need a further hop."""
         if link := self._neighbors.get_link(name):
-            is_finished = isinstance(message, FinishedChunk)
-            priority = (message.step_id.step, is_finished, message.gradient_index)
-            link.send(message, payload or None, None, priority)
+            link.send(message, payload or None, None, _get_priority(message))
+
+
+def _get_priority(message: PoolSum | FinishedChunk) -> Priority:
+    """Older steps go first. Within a step, pool sums do, since they need a further hop."""
+    return message.step_id.step, isinstance(message, FinishedChunk), message.gradient_index

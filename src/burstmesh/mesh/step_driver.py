@@ -21,6 +21,7 @@ from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.delivery import is_assignment_finished
 from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.planning.speed_meter import SpeedMeter
+from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -54,6 +55,8 @@ class StepDriver:
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
         self._accused_names = ""
+        self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce")
+        self._coding_jobs = PriorityJobs(runtime, "coding")
         log, membership = context.store.log, context.membership
 
         self.on_retraction: Callable[[int], None] = lambda step: None
@@ -78,7 +81,7 @@ class StepDriver:
             len(self._layout.gradient_chunks),
         )
         self.contribution.set_run(self.run, 1)
-        self.contribution.on_progress = self._schedule_overlap
+        self.contribution.on_progress = self._handle_pool_progress
         self.overlap = StepOverlap(context, self.steps, self.contribution, self.retract_step)
         self.decision = StepDecision(
             runtime,
@@ -277,6 +280,12 @@ class StepDriver:
         record = self.decision.get_record()
         return record is not None and record.step == step.number
 
+    def _handle_pool_progress(self) -> None:
+        """The others defer later sums until they hear of it, and a busy peer's ticks are rare."""
+        if self._replica.get_stored_versions():
+            self._context.schedule_heartbeat()
+        self._schedule_overlap()
+
     def _schedule_overlap(self) -> None:
         if self._replica.get_stored_versions():
             self._runtime.call_later(0, self.decide_step)
@@ -375,6 +384,8 @@ class StepDriver:
             step_id,
             step.epoch,
             step.holds,
+            self._all_reduce_jobs,
+            self._coding_jobs,
             self.speed.merge_timer,
             self.speed.has_backlog,
             partial(self._is_collecting_sum, step.number - 1),
