@@ -122,8 +122,10 @@ def test_the_stall_after_an_outage_of_all_pools_does_not_grow_with_the_outage(is
     for peer in mesh.peers:
         peer.lab.shard_s = 1.0
     mesh.run_steps(3)
+    assert mesh.world.run_until(
+        lambda: all(p.node.contribution.is_computing for p in mesh.peers), 1
+    )
     for peer in mesh.peers:
-        assert peer.node.contribution.is_computing
         peer.lab.worker_count = 0
     mesh.world.run_until(lambda: False, 200)
     step, lab = mesh.step, mesh.peers[1].lab

@@ -32,7 +32,7 @@ def find_leader(mesh):
 def test_mesh_commits_through_a_killed_leader_with_few_heartbeats():
     member_count = 24
     mesh = create_mesh(member_count)
-    mesh.step_factors[2] = 4
+    mesh.step_factors[2] = 6
     mesh.run_steps(1)
     counts = Counter()
     for peer in mesh.peers:

@@ -139,9 +139,8 @@ class StepSamples:
     """One sample for each of the latest steps. A step without one still ages the others."""
 
     def __init__(
-        self, summarize: Callable[[list[float]], float] = min, count: int = STEP_SAMPLE_COUNT
+        self, summarize: Callable[[list[float]], float] = median, count: int = STEP_SAMPLE_COUNT
     ) -> None:
-        """The default suits durations, which other work on the machine only lengthens."""
         self.estimate: float | None = None
         self._summarize = summarize
         self._samples: deque[float | None] = deque(maxlen=count)
