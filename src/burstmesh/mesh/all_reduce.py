@@ -297,7 +297,7 @@ class AllReduce:
 
         self._claimed_mask |= 1 << index
         self._merge_timer.start_merge(self._runtime.get_time())
-        self._jobs.submit_job((step, 0), merge_sums, finish_merge)
+        self._jobs.submit_job((step,), merge_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
         size = self._layout.gradient_chunks[message.gradient_index].size
@@ -318,7 +318,7 @@ class AllReduce:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
-        self._jobs.submit_job((self.step_id.step, 1), decode_intact_chunk, finish_check)
+        self._jobs.submit_job((self.step_id.step,), decode_intact_chunk, finish_check)
 
     def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:
         self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
@@ -355,7 +355,7 @@ class AllReduce:
                 self._on_corruption()
 
         if chunks or sums:
-            self._jobs.submit_job((self.step_id.step, 1), are_intact, finish_check)
+            self._jobs.submit_job((self.step_id.step,), are_intact, finish_check)
 
     def _send_to_all(self) -> None:
         for name in [self._neighbors.name, *self._neighbors.reachable]:
