@@ -265,6 +265,18 @@ async def test_both_ends_of_a_link_between_members_limit_their_segments():
 
 
 @run_on_loop
+async def test_both_ends_of_a_pool_link_replace_bbr():
+    protocol = dataclasses.replace(PROTOCOL, avoids_bbr=True)
+    a, b = Node(CREDENTIALS["a"], protocol), Node(CREDENTIALS["b"], protocol)
+    option = (socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+    with socket.socket() as unused:
+        if not unused.getsockopt(*option).startswith(b"bbr"):
+            pytest.skip("the default congestion control is not BBR")
+    for link in (await a.connect(b), b.opened[0]):
+        assert link.streams[0].connection.socket.getsockopt(*option)[:4] in (b"cubi", b"reno")
+
+
+@run_on_loop
 async def test_only_workers_on_other_hosts_count_as_pool_traffic():
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     await create_worker("a").connect(a)

@@ -54,6 +54,7 @@ class WireProtocol:
     """Settings that must be equal on both ends, or the link is refused."""
     timeout_s: float = 60.0
     """The limit on connecting, and on silence. For silence, the accepting end's value applies."""
+    avoids_bbr: bool = False
     sample: bytes = b""
     """Describes what must be nearly equal on both ends, and so cannot be among `fields`."""
     compare_sample: Callable[[bytes], str | None] = lambda remote_sample: None

@@ -23,7 +23,7 @@ from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
-from burstmesh.net.sockets import count_arrived_bytes, is_local, measure_round_trip
+from burstmesh.net.sockets import avoid_bbr, count_arrived_bytes, is_local, measure_round_trip
 from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, Stream
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 
@@ -111,6 +111,8 @@ class SocketLink:
         if self.is_same_host:
             self._bulk_threads = None  # Without TLS, a payload takes one system call.
         else:
+            if self.protocol.avoids_bbr:
+                avoid_bbr(control_socket)
             self.local_host = control_socket.getsockname()[0]
             with contextlib.suppress(OSError):  # The remote may have reset the connection already.
                 self.is_same_host = control_socket.getpeername()[0] == self.local_host

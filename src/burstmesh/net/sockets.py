@@ -32,6 +32,8 @@ BACKLOG = 4096
 NEXT_ADDRESS_DELAY_S = 0.5
 """After this, a host's next address is tried beside the earlier ones, which may be filtered."""
 
+_MAX_RENO_RTT_S = 0.02
+_CONGESTION_NAME_BYTES = 16
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python built against old C headers, as conda-forge's is, lacks the name."""
 
@@ -137,6 +139,19 @@ def configure_connection(connection: socket.socket) -> None:
     else:
         set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         set_tuning_option(connection, socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES)
+
+
+def avoid_bbr(connection: socket.socket) -> None:
+    """Select loss-based congestion control in place of BBR, which starves single flows of a pool.
+
+    Any user may select Reno, but that is slow on a long path. See journal/pool-congestion.md.
+    """
+    option = (socket.IPPROTO_TCP, socket.TCP_CONGESTION)
+    names = [b"cubic", b"reno"] if measure_round_trip(connection) < _MAX_RENO_RTT_S else [b"cubic"]
+    for name in names:
+        with contextlib.suppress(OSError):
+            if connection.getsockopt(*option, _CONGESTION_NAME_BYTES).startswith(b"bbr"):
+                connection.setsockopt(*option, name)
 
 
 def set_tuning_option(connection: socket.socket, level: int, option: int, value: int) -> None:
