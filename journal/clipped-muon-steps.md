@@ -29,3 +29,75 @@ The floor of 1/32 bounds the noise of step 2 if step 1's gradient is abnormally 
 | **The direction limits the matrix's gradient to its usual clipped norm** | The stored momentum keeps the exact factor, so an estimate affects one direction only |
 
 Only the choices in bold were built. A run that never clips keeps its checksums.
+With every step clipped, six steps of a small GPT-2 differ from PyTorch's by about a tenth of the update. Their loss does not.
+
+## Loss and bits
+
+`python -m benchmarks.learning.reference DIRECTORY model=240k,sequences=16,delay=pipelined,rate=0.008`, with seeds 1, 2 and 3. A loss of 0.01 is 4% of the tokens.
+Both changes were measured together.
+
+| | Held-out loss | Mean | Finished bits a value |
+|---|---|---|---|
+| `clip_norm = 1`, about 30 clipped steps: before | 3.7629, 3.7635, 3.7543 | 3.7602 | 7.6 |
+| After | 3.7631, 3.7609, 3.7560 | 3.7600 | 7.6 |
+| `clip_norm = 0.03`, all 2,000 clipped: before | 3.7668, 3.7694, 3.7692 | 3.7685 | 12.6 |
+| After | 3.7649, 3.7671, 3.7598 | 3.7639 | 7.8 |
+
+## Every byte of a step
+
+Bits a value in step 6 of a GPT-2 of 2.6M parameters, with 512 sequences, four pools and a norm of 19 times `clip_norm`.
+
+| | Blocks | Head | Embedding | With an ideal Gaussian code: blocks | And with column scales |
+|---|---|---|---|---|---|
+| A pool's sum, packed | 9.8 | 10.2 | 5.6 | | |
+| Scatter, coded | 9.0 | 9.4 | 5.2 | 8.8 | 8.6 |
+| Gather, coded | 6.8 | 7.1 | 5.1 | 6.6 | 6.4 |
+
+Weight deltas had 3.8 bits. At 355M, where few rows of the embedding are used, these figures give 450 + 305 + 235 = 990 MB into a peer, and 710 out of it.
+
+| Further cut | MB into a peer | Decision |
+|---|---|---|
+| Coding the pool's sum | -37 | Not built |
+| A better entropy coder | -15 to -30 | No: it would cost the peer more CPU time than it saves of the link |
+| Nearest rounding of dense blocks, with a coarser quantum | About -55 | No: a block's small columns would be biased to zero |
+| One more bit rounded off by the owner | -33, for twice the noise variance | No: a halved resolution saves 111 for four times |
+| `gradient_resolution` of 8; of 4 | -111; -222 | An option, see [learning.md](learning.md) |
+
+## The evaluation
+
+`python -m benchmarks.numerics.muon --clipped --gather-s 0 10`: 355M on a quiet AVX2 machine. Commits d097e03a and 0605f293 alternated. Times are from the last chunk.
+
+| Cores, gather | To the last weights, s: before | After | To the record, s: before | After |
+|---|---|---|---|---|
+| 8, 10 s | 8.1, 8.4, 7.4 | 0.8, 0.6, 0.6 | 8.7, 9.2, 7.8 | 1.4, 1.1, 1.1 |
+| 4, 10 s | 14.7, 15.7, 14.0 | 5.7, 5.8, 5.2 | 15.2, 16.4, 14.5 | 6.2, 6.3, 5.7 |
+| 8, none, a first step | 9.3, 9.6, 9.1 | 9.7, 9.2, 9.3 | 9.9, 10.0, 9.6 | 10.2, 9.5, 9.9 |
+
+So the gain is all from the overlap. The preview needs 3.2 ms for each of 680 chunks, nearly half of it in BLAKE3: 0.7 s on its three threads, and 0.3 s on eight cores.
+More threads would not help a real peer, whose deltas need over a second of its link.
+
+The second commit also has the changes below, for real peers, where each GIL handoff can wait for a stolen vCPU. **The benchmark has no competing thread, and shows no gain from them.**
+
+| Change | Effect, counted in the code |
+|---|---|
+| One kernel predicts and encodes into the version. A direction is read in place. Calls with small buffers keep the GIL | A Muon chunk's preview releases it 3 times instead of 13, and its application once instead of 5 times |
+| Sums are copied without the GIL, or coded in place | Those copies had 9% of a real peer's GIL samples |
+| Only idle direction threads are woken. Four delta threads instead of eight | Up to 1,000 fewer jobs a step |
+| The newest directions come first | A backlog holds the last stages, whose weights the pool needs last |
+
+## Owners computing the directions
+
+The same benchmark on four AVX2 cores took 56 to 58 CPU-seconds a step with 24 blocks, 30 to 33 with 12, and 18 to 19 with 6. So a block costs 2.15, of which about 0.2 are
+the passes that every peer would keep. The owners' row is computed from that, for four labs. It was not built.
+
+| Who computes | A peer's CPU-seconds | Into a peer, MB | Shortest step at 1 Gbit/s: 4 cores, 8 cores | At 200 Mbit/s |
+|---|---|---|---|---|
+| **Every peer** | 57 | 990 | 14 s, 8 s | 22 s |
+| Owners | 22 | 1,440 | 11.5 s, 11.5 s | 40 s |
+
+Owners would gain a fifth, only with four AVX2 cores, fast links and under 14 s of attempts. They lose everywhere else, and no voter would check the other owners' directions.
+
+## The noise in `gradient_norm`
+
+It stays. The noise's variance depends on each shard's values, which the sums do not determine, and the loss chunk that could carry it leaves before the backward pass.
+Subtracting the variance of uniform rounding would be right at a sixteenth of the usual norm, but give zero at a hundredth. The figure would also no longer explain a step's clipping.

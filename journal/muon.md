@@ -1,5 +1,7 @@
 # Muon's arithmetic and cost
 
+Clipped steps have since got early directions too. [clipped-muon-steps.md](clipped-muon-steps.md) supersedes the latencies below.
+
 ## Problem
 
 Every peer must compute the same bits, and five plain Newton-Schulz iterations cost 7.7 TFLOP a step at 355M parameters.
