@@ -382,7 +382,10 @@ class ReductionGroups:
             return math.inf  # The group waits for the peer's link, not for a task.
         estimator = self._estimator
         group_count = len(set(self._groups.values()))
-        return _MAX_WAIT * estimator.median_task_duration_s * group_count + estimator.timeout_s
+        # The estimate follows 64 attempts, which may have had fewer shards than this step's.
+        durations = [a.advanced_at - a.started_at for a in self._scheduler.finished.values()]
+        task_s = max(estimator.median_task_duration_s, median_low(durations or [0.0]))
+        return _MAX_WAIT * task_s * group_count + estimator.timeout_s
 
     def _detach_tasks(self, group: ReductionGroup, tasks: list[Task]) -> None:
         self._step.record_event("group_divided", cause="detached_tasks")
