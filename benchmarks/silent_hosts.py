@@ -7,20 +7,20 @@ import json
 import sys
 import time
 
-from burstmesh.pool.pool import Pool
+from burstmesh.pool.reconciler import Reconciler
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
 def measure_reconciliations(worker_count: int, workers_per_host: int) -> dict[str, float]:
     durations_s: list[float] = []
-    reconcile = Pool._reconcile
+    reconcile = Reconciler._reconcile
 
-    def time_reconciliation(pool: Pool) -> None:
+    def time_reconciliation(reconciler: Reconciler) -> None:
         started_at = time.thread_time()
-        reconcile(pool)
+        reconcile(reconciler)
         durations_s.append(time.thread_time() - started_at)
 
-    Pool._reconcile = time_reconciliation  # type: ignore[method-assign, assignment]
+    Reconciler._reconcile = time_reconciliation  # type: ignore[method-assign, assignment]
     profile = {"workers_per_machine": workers_per_host}
     simulated = SimulatedPool(worker_count * 3 // 4, workers=worker_count, profile=profile)
     simulated.start_step()

@@ -180,16 +180,16 @@ def test_the_late_flows_of_a_throttled_worker_start_no_probe_with_a_payload(seed
     simulated.start_step()
     pool, record = simulated.pool, simulated.pool.manager.list_computing()[-1]
     simulated.get_worker(record).process.slowdown = 100.0
-    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool._flows.late)
-    byte_counts, start_probe = [], pool._probes._start_probe
+    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool.reconciler.flows.late)
+    byte_counts, start_probe = [], pool.reconciler.probes._start_probe
 
     def record_probe(*arguments):
         probe = start_probe(*arguments)
-        if all(transfer.client is record for transfer in pool._flows.late):
+        if all(transfer.client is record for transfer in pool.reconciler.flows.late):
             byte_counts.append(probe.spec.byte_count)
         return probe
 
-    pool._probes._start_probe = record_probe
+    pool.reconciler.probes._start_probe = record_probe
     simulated.finish_step()
     assert byte_counts
     assert not any(byte_counts)
@@ -204,7 +204,7 @@ def test_no_probe_has_a_payload_if_only_a_throttled_worker_is_late(seed):
     simulated.start_step()
     pool, record = simulated.pool, simulated.pool.manager.list_computing()[-1]
     simulated.get_worker(record).process.slowdown = 100.0
-    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool._flows.late)
+    simulated.wait_until(lambda: pool.estimator.is_throttled(record) and pool.reconciler.flows.late)
     byte_counts = []
     simulated.launcher.on_message = lambda _, __, message: byte_counts.extend(
         probe.byte_count for probe in getattr(message, "probes", ())

@@ -1,19 +1,19 @@
 """What a pool tells the mesh's planner and the `status` command."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
 
-from burstmesh.pool.audits.audit import Audit
-from burstmesh.pool.audits.verifier import Verifier
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.reduction.groups import ReductionGroups
+from burstmesh.pool.evidence import INCOMPLETE_REASON
+from burstmesh.pool.reconciler import Reconciler
 from burstmesh.pool.sources import Node, Task
+from burstmesh.pool.step import PoolServices, PoolStep
+from burstmesh.pool.step_list import StepList
 from burstmesh.pool.weights.relays import RelayTrees
-from burstmesh.pool.workers import WorkerManager
 from burstmesh.training.shards import get_lowest_bit
-from burstmesh.transfer.weight_store import WeightStore
 
 
 class PoolCapacity(msgspec.Struct, frozen=True):
@@ -50,16 +50,56 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The reason for each. Every attempt of a suspect host is audited."""
 
 
-def describe_wait(
-    context: PoolContext,
-    manager: WorkerManager,
-    groups: ReductionGroups,
-    relays: RelayTrees,
-    store: WeightStore,
-    awaited: tuple[Audit, str] | None,
-    verifier: Verifier,
-) -> str:
-    """Name what the assignments wait for. `awaited` is an audit and the reason for it."""
+def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconciler) -> PoolCapacity:
+    estimator = pool.estimator
+    workers = [w for w in pool.manager.list_computing() if not estimator.is_silent(w)]
+    remaining_s: float | None = 0.0
+    if (step := steps.get_working()).scheduler.assignments:
+        remaining_s = max(step.dispatcher.estimate_remaining_s(), reconciler.flows.peer_link_s)
+        remaining_s = None if workers and not estimator.median_shard_s else remaining_s
+    core_count, throughput = step.dispatcher.estimate_capacity()
+    step_count = reconciler.membership.count_openable_steps(step.topology)
+    step_count = max(step_count, len(pool.context.open_generations))
+    domains = {worker.memory_domain for worker in workers}
+    loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
+    has_weights = 2 * len(domains & loaded_domains) > len(domains)
+    return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+
+
+def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
+    manager, step = pool.manager, steps.get_working()
+    counters = pool.context.counters.copy()
+    counters.update(weight_bytes_sent=pool.publisher.sent_bytes)
+    for other in steps:
+        counters.update(other.get_traffic())
+    holders = {n.role.worker for s in steps for n in s.groups.list_nodes() if n.role}
+    states = Counter(dict.fromkeys(("computing", "reducing", "idle", "slow"), 0))
+    states["aggregator"] = sum(worker.registration.is_aggregator for worker in manager.ready)
+    for worker in manager.list_computing():
+        state = "reducing" if worker in holders else "idle"
+        state = "computing" if worker in pool.estimator.running else state
+        states[state if pool.estimator.can_serve(worker) else "slow"] += 1
+    evidence = manager.ledger.evidence
+    suspects = filter(manager.ledger.is_suspect, manager.list_computing())
+    unlisted_names = [worker.host.name for worker in suspects if evidence.is_incomplete]
+    relayed_count = sum(any(s.relays.find_source(w, 0) for s in steps) for w in manager.ready)
+    return PoolStatus(
+        topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
+        workers={"launching": len(manager.launches.pending), **states},
+        counters=dict(counters),
+        worker_seconds=manager.get_worker_seconds(),
+        shard_seconds=pool.estimator.median_shard_s,
+        waiting_for=_describe_wait(pool, step) if step.scheduler.assignments else None,
+        excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
+        suspect_hosts=dict.fromkeys(unlisted_names, INCOMPLETE_REASON)
+        | {s.host.name: s.reason for s in manager.ledger.list_suspicions(manager.ready)},
+    )
+
+
+def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
+    """Name what the assignments wait for."""
+    context, manager, verifier = pool.context, pool.manager, pool.audits.verifier
+    groups, relays, store = step.groups, step.relays, step.weights.store
     error = manager.launches.last_error
     cause = f"; launching backs off after: {error}" if error else ""
     if not manager.list_computing():
@@ -76,7 +116,7 @@ def describe_wait(
         return f"the disk: the evidence against a host is not saved yet{cause}"
     if manager.ledger.is_outdated():
         return f"the other labs' copy of the evidence against hosts{cause}"
-    if awaited:
+    if awaited := step.auditor.find_awaited_audit():
         audit, reason = awaited
         progress = verifier.describe_progress()
         if audit.task and audit is not verifier.audit:
