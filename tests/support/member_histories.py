@@ -28,9 +28,11 @@ def reserve_address() -> str:
     return f"127.0.0.1:{LocalMesh._reserve_port(None)}"
 
 
-def extract_histories(directory: Path) -> dict[str, list[LocalPeer]]:
+def extract_histories(
+    directory: Path, archive_path: Path = ARCHIVE_PATH
+) -> dict[str, list[LocalPeer]]:
     """Return the peers of each history, with free ports."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+    with tarfile.open(archive_path) as archive:
         archive.extraction_filter = lambda member, path: member
         archive.extractall(directory)
     replacements = {f"127.0.0.1:{port}": reserve_address() for port in STORED_PORTS}
