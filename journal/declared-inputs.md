@@ -31,9 +31,19 @@ The guess was that no fix exists, since native code opens files unseen. But a mo
 A file that does not exist is no error. It is then absent in every process that computes, since any that finds it ends.
 `os.environ` hides every undeclared variable from the model's files, while libraries keep those of the machine.
 
-**What remains has no fix.**
+## What remains has no fix
 
-- A model can depend on the clock, the host name, the CPU's features, a directory listing, a child process, or whatever a compiled extension reads.
-  PyTorch, the dynamic loader and the import system read the same things, in the same process, and labs may differ in all of them. So they can be neither
-  forbidden nor compared, and no finite sample shows that two functions are equal. Such a model breaks the documented rule that it is deterministic. Audits of real shards bound it like a faulty host.
-- A run of numerics version 4 or earlier has no declaration. Refusing its files would stop it for good, and its fingerprint has no digest that says which copy is right.
+A model is a program that runs in the worker's process, and may call native code. A fix would have to do one of three things.
+
+| Approach | Why it fails |
+|---|---|
+| Compare more results | Take any scheme that commits a shard which only one machine has computed, and a model that reads its machine only for that shard's activations. Every comparison has the result that it has for a deterministic model, so the scheme commits the shard. Comparing all shards is `audit_fraction = 1`; PyTorch's bits depend on the CPU type, so even that must accept a difference as small as its rounding |
+| Decide from the code whether the result depends on the machine | That is a property of the program's function, so it is undecidable |
+| Deny every input that differs between machines | `cpuid`, `rdtsc` and the vDSO's clock need no system call, and PyTorch uses the first to select its kernels. It, the dynamic loader and the import system also list directories and read `/proc`, from the same process. Only an emulator could make them equal |
+
+An audit hook could refuse single channels, such as a listing or a child process that Python code starts. That was not built: it sees that an input is read, not that the result
+depends on it, so it would refuse a package that lists its own modules or logs its Git commit, and the native channels would remain.
+Such a model breaks the documented rule that it is deterministic, and audits of real shards bound it like a faulty host.
+`test_variable_that_native_code_reads_is_refused` is the expected failure.
+
+A run of numerics version 4 or earlier has no declaration. Refusing its files would stop it for good, and its fingerprint has no digest that says which copy is right.

@@ -32,4 +32,9 @@ side has every id of that host. Of two concurrent ones, the accusation wins.
 
 Take a lone member, or a mesh whose members are all restored. Compare two histories: in one the host was excluded after the backup, and in the other
 the peers were stopped at the backup and the host is healthy. After the restore and a reboot, every byte that the peers can read is equal in both.
-So they must refuse the host in both, or in neither. An accusation is also lost if its machine is lost before the next heartbeat.
+So they must refuse the host in both, or in neither. To refuse it in both is to refuse every host after every reboot, since any of them may be that one, which breaks P4.
+A test of the host decides nothing either: an intermittent fault, or one that needs other data, passes it in the first history. The restored peer still gives each
+worker a canary before its first task, so the host is where it was before its fault was first found. The expected failure is
+`test_a_lone_members_exclusion_outlasts_a_restore_after_a_reboot`.
+
+An accusation is also lost if its machine is lost before the next heartbeat.

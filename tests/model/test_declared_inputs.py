@@ -163,6 +163,17 @@ def test_model_may_not_read_a_variable_of_its_machine(tmp_path, monkeypatch, nam
         check_factory_function(run)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="native code is not guarded")
+def test_variable_that_native_code_reads_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("LIMIT", "30")
+    source = CLAMPING_SOURCE.replace(
+        'os.getenv("LIMIT", 60)', 'get_native_variable(b"LIMIT") or 60'
+    )
+    run = load_run_config(write_custom_run(tmp_path, monkeypatch, source))
+    with pytest.raises(InputError):
+        check_factory_function(run)
+
+
 @pytest.mark.parametrize(
     "statement",
     [
