@@ -90,6 +90,14 @@ class Audit:
         """Whether a verdict would need a further result, and not only the rest of the original."""
         return not self.is_decided and (self.original.is_complete or not self.list_complete())
 
+    def tests_all_stages(self, result: Result, chunk_count: int) -> bool:
+        """Return whether `result` would show a fault in any stage.
+
+        A task without targets has only zeros, whatever its machine computes.
+        """
+        terms = (term for index, term in result.terms.items() if bool(index) == self.is_training)
+        return len(result.terms) == chunk_count and any(term.norm for term in terms)
+
     def list_complete(self) -> list[Result]:
         return [result for result in self.repetitions.values() if result.is_complete]
 

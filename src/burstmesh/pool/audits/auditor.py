@@ -459,8 +459,7 @@ class Auditor:
             if audit.is_outlier and others:
                 smallest = min(others, key=lambda other: other.terms.gradient_norm)
                 smallest.reason = "its norm is far below that of a confirmed result"
-        # A machine may be wrong in only one stage, so it must have computed them all.
-        is_whole = len(audit.original.terms) == len(self._context.chunks)
+        is_whole = audit.tests_all_stages(audit.original, len(self._context.chunks))
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:

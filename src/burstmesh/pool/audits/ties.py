@@ -73,8 +73,11 @@ class TieBreaker:
             self._certain_opponents.update(worker.host for worker in witnesses)
             if not all(audit.list_workers([loser]) for loser in verdict.losers):
                 self._manager.suspect_peer_machine(witnesses)
-        # A machine may be wrong in only one stage, so it must have computed them all.
-        elif len(remote) == 1 and audit.is_training and len(remote[0].terms) == self._chunk_count:
+        elif (
+            len(remote) == 1
+            and audit.is_training
+            and audit.tests_all_stages(remote[0], self._chunk_count)
+        ):
             self._confirm_peer_machine(witnesses)
 
     def _confirm_peer_machine(self, witnesses: Collection[Worker]) -> None:

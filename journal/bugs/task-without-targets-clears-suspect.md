@@ -1,0 +1,8 @@
+# A task without targets cleared a suspect host
+
+- **Found by** an independent checker of the promises (a model), with a chat corpus whose long prompts filled a sequence.
+- **Symptom.** A suspect host that miscomputed every loss passed its audit, and its later sums committed without one.
+- **Cause.** With a loss mask, a task's loss and gradient can be 0 on any machine. Such a result also ended a host's turn for a sample, and cleared the peer's machine after a tie.
+- **Fix.** Only a result with a nonzero gradient, or a nonzero loss for held-out shards, confirms a machine.
+- **Rejected.** Skipping such tasks when a sample is chosen: a host that returns only zeros would never be sampled.
+- **Test.** `tests/pool/test_tasks_without_targets.py`.

@@ -1,0 +1,57 @@
+"""A loss mask can leave a task without targets. Its zeros say nothing about its machine."""
+
+import contextlib
+
+from tests.pool.test_evidence import HEALTHY_HOSTS
+from tests.pool.test_faulty_peer_machine import start_tied_pool
+from tests.support.faulty_hosts import PilotPool
+
+
+@contextlib.contextmanager
+def mask_all_targets(simulated):
+    model = simulated.scaled_model
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda *arguments: 0 * compute_sum(*arguments)
+    yield
+    del model.compute_sum
+
+
+def double_values(values):
+    values *= 2
+
+
+def test_a_suspect_host_is_not_confirmed():
+    simulated = PilotPool(1, [1])
+    (faulty,) = simulated.machines
+    simulated.corruptions[faulty] = double_values
+    simulated.pool.manager.add_suspects(list(simulated.pool.manager.ready), "is suspect")
+    with mask_all_targets(simulated):
+        simulated.run_step()
+    assert simulated.counters["verification"]
+    assert list(simulated.pool.get_status().suspect_hosts) == [faulty.name]
+
+
+def test_the_peers_machine_is_not_confirmed(tmp_path):
+    simulated, peer_machine = start_tied_pool(tmp_path)
+    with mask_all_targets(simulated):
+        simulated.add_machine(1, HEALTHY_HOSTS[0])
+        simulated.finish_step()
+    assert peer_machine.name in simulated.pool.get_status().suspect_hosts
+    simulated.run_step()
+    assert peer_machine.name not in simulated.pool.get_status().suspect_hosts
+
+
+def test_a_sample_does_not_end_its_hosts_turn():
+    simulated = PilotPool(1, [1], audit_fraction=0.125)
+    simulated.run_step()
+    (faulty,) = simulated.machines
+    simulated.corruptions[faulty] = double_values
+    with mask_all_targets(simulated):
+        for _ in range(9):
+            simulated.run_step()
+    assert simulated.counters["verification"]
+    for _ in range(4):
+        simulated.run_unchecked_step()
+        if simulated.counters["audit_mismatch"]:
+            break
+    assert simulated.counters["audit_mismatch"]
