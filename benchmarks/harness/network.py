@@ -53,7 +53,7 @@ class Namespace:
     def limit_rate(self, device: str, megabits_per_s: float) -> None:
         """Limit what `device` sends."""
         bucket = f"rate {megabits_per_s}mbit burst 256kb latency 20ms"
-        self.run_batch("tc", [f"qdisc add dev {device} root tbf {bucket}"])
+        self.run_batch("tc", [f"qdisc replace dev {device} root tbf {bucket}"])
 
     def open_tun_device(self, name: str) -> int:
         def open_in_namespace() -> int:
@@ -164,6 +164,12 @@ class Network:
             )
             namespace.limit_rate(device, megabits_per_s)
         return site
+
+    def limit_site_rate(self, site: "Network", megabits_per_s: float) -> None:
+        """Change the rate of the link that `add_site` has created."""
+        index = [other for other, _ in self._sites].index(site)
+        self.router.limit_rate(f"site{index}", megabits_per_s)
+        site.router.limit_rate("wan", megabits_per_s)
 
     def drop_inbound_connections(self) -> None:
         """Make the router of a site drop the connections that other sites open."""

@@ -82,7 +82,7 @@ def _summarize_plans(variant: scale.Variant, recording: Recording, steps: range)
     errors = []
     for index, rates in enumerate(estimates):
         for name, rate in rates.items():
-            true_rate = variant.get_target_wan_rate(index)
+            true_rate = variant.final_wan_rate or variant.get_target_wan_rate(index)
             if name.startswith("lan"):
                 true_rate = scale.TARGET_INTERFACE_MEGABITS_PER_S
             errors.append(abs(rate / true_rate - 1))

@@ -60,7 +60,7 @@ class Lab:
         cgroup: Cgroup,
     ) -> None:
         self.directory = directory / f"peer-{index:02}"
-        self._cgroup = cgroup
+        self._cgroup, self._network = cgroup, network
         self._site = network.add_site(
             variant.get_target_wan_rate(index) * factors.rate_factor,
             factors.round_trip_s / 4,
@@ -99,6 +99,9 @@ class Lab:
     def stop_peer(self, signal_number: int) -> None:
         self.peer.send_signal(signal_number)
         self.peer.wait_for_exit()
+
+    def limit_wan_rate(self, megabits_per_s: float) -> None:
+        self._network.limit_site_rate(self._site, megabits_per_s)
 
     def poll_peer(self) -> None:
         self.peer.check_exit()
@@ -212,6 +215,9 @@ def _record_steps(
                 deadline = now + (arguments.step_timeout if step < last_step else factors.attempt_s)
                 if variant.restarts_peer and step + 1 == arguments.warmup_steps + KILL_STEP_OFFSET:
                     kill_at = now + factors.attempt_s
+                if variant.final_wan_rate and step == last_step - arguments.steps // 3:
+                    for lab in labs:
+                        lab.limit_wan_rate(variant.final_wan_rate * factors.rate_factor)
         if now >= kill_at:
             labs[-1].stop_peer(signal.SIGKILL)
             kill_at, restart_at = math.inf, now + scale.TARGET_RESTART_DELAY_S * factors.time_factor

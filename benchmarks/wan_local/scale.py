@@ -53,6 +53,8 @@ class Variant:
     has_firewalls: bool = False
     """Only every fourth lab accepts connections."""
     restarts_peer: bool = False
+    final_wan_rate: int | None = None
+    """What every link falls to for the last third of the measured steps."""
     baseline_ratio: float | None = None
     """The goal for goodput over that of commit 123f9b9."""
 
@@ -76,4 +78,5 @@ VARIANTS = {
     "direct": Variant((1000, 200, 200, 200)),
     "relayed": Variant((1000, 200, 200, 200), has_firewalls=True),
     "restart": Variant((1000,), restarts_peer=True),
+    "restart-slowdown": Variant((1000,), restarts_peer=True, final_wan_rate=200),
 }

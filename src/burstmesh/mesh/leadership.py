@@ -24,6 +24,7 @@ class Leadership:
         self._driver = driver
         self._probes = ProbeSchedule()
         self._promises_withheld_until = -math.inf
+        self._has_caught_up = False
 
     @property
     def leader(self) -> str | None:
@@ -41,8 +42,11 @@ class Leadership:
         return self._runtime.get_time() < self._promises_withheld_until
 
     def sample_load(self) -> None:
-        replica = self._replica
+        """The replay after a restart saturates any peer, so it does not count."""
+        replica, known_step = self._replica, self._context.catch_up.known_step
+        self._has_caught_up |= bool(self._neighbors.reachable) and known_step == replica.head.step
         is_busy = replica.is_busy or replica.is_evaluating or self._context.vote_writer.is_writing
+        is_busy &= self._has_caught_up
         self.load.add_sample(self._runtime.get_time(), is_busy, self._neighbors.timeout_s)
 
     def update_role(self, peers: Mapping[str, Heartbeat]) -> None:
