@@ -163,3 +163,19 @@ def test_no_owner_on_an_unmeasured_link_moves_over_three_gradients(contributor_c
         own_sum_count = int(name in division.shard_counts)
         assert 1 + own_sum_count + (contributor_count - 1 - own_sum_count) * share <= 3
         assert own_sum_count + (len(labs) - 1 - own_sum_count) * share <= 3
+
+
+def test_a_lab_keeps_its_share_unless_the_gain_exceeds_the_error_of_the_model():
+    labs = create_labs(*[1000] * 16)
+    workload = create_workload(labs, 4096, window=2)
+    labs["p00"] = labs["p00"]._replace(lan=25e6)
+    assert solve_step(labs, workload, labs).shard_counts["p00"] > 200
+    labs["p00"] = labs["p00"]._replace(lan=20e6)
+    assert "p00" not in solve_step(labs, workload, labs).shard_counts
+    assert solve_step(labs, workload._replace(error_s=8.0), labs).shard_counts["p00"] > 200
+
+
+def test_links_that_show_a_common_slowdown_at_different_times_count_as_equal():
+    rates = [RateReport(25e6, 125e6), *[RateReport(120e6, 125e6, latest_bytes_per_s=25e6)] * 3]
+    division = solve_speeds([SpeedReport(rate, rate, is_probed=True) for rate in rates])
+    assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4)

@@ -123,8 +123,10 @@ def _divide_shards(model: StepModel, transfer_s: float) -> dict[str, int]:
             lambda time_s: sum(c.count_shards(time_s) for c in cycles.values()) >= shard_count
         )
         step_s += model.workload.error_s
-        limits = {name: cycle.count_shards(step_s) for name, cycle in cycles.items()}
         names = [n for n, c in cycles.items() if c.count_shards(step_s / (1 - EXCLUSION_GAIN))]
+        # A lab's links take as long for one shard as for a full share.
+        limit_s = max(step_s, *(cycles[name].min_s for name in names))
+        limits = {name: cycle.count_shards(limit_s) for name, cycle in cycles.items()}
         counts = Counter(names if len(names) <= shard_count else ())
         rates = {n: Throughput(0.0, limits[n] - counts[n]) for n in limits if limits[n] > counts[n]}
         counts.update(divide_shards(rates, shard_count - counts.total()))
