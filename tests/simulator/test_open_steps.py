@@ -182,7 +182,8 @@ def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault):
     if fault == "retraction":
         node.driver.retract_sums("a", [lab.step])
     elif fault == "bit_flip":
-        node.replica.state.first_moment.view("u1")[3] ^= 1
+        for chunk in node.replica.state.layout.chunks:  # The first ones may be checked already.
+            node.replica.state.get_arrays(chunk)[1].view("u1")[3] ^= 1
         lab.simulation.checker.record_memory_fault(lab.peer)
     lab.finish_run()
     assert node.replica.fault_count == (fault == "bit_flip")
