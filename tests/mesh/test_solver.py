@@ -4,10 +4,18 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from burstmesh.mesh.messages import Capacity, Heartbeat, PoolReport, RateReport, SpeedReport
+from burstmesh.mesh.messages import (
+    Capacity,
+    Heartbeat,
+    Overruns,
+    PoolReport,
+    RateReport,
+    SpeedReport,
+)
 from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
 from burstmesh.mesh.planning.solver import find_lagging_labs, interleave_chunks, solve_step
 from burstmesh.mesh.planning.step_model import Division, StepModel, estimate_step_s
+from burstmesh.pool.capacity import Throughput
 from tests.mesh.test_allocation import capacities, create_lab
 from tests.mesh.test_planner import create_speed
 
@@ -179,3 +187,20 @@ def test_links_that_show_a_common_slowdown_at_different_times_count_as_equal():
     rates = [RateReport(25e6, 125e6), *[RateReport(120e6, 125e6, latest_bytes_per_s=25e6)] * 3]
     division = solve_speeds([SpeedReport(rate, rate, is_probed=True) for rate in rates])
     assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4)
+
+
+def test_unmeasured_links_have_the_rate_of_the_lan_so_a_fast_cpu_gets_few_more_chunks():
+    costs = [1e-9, 3e-9, 3e-9, 5e-9]
+    speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
+    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4, abs=0.05)
+
+
+@pytest.mark.parametrize(("window", "keeps_share"), [(1, False), (2, True)])
+def test_two_open_steps_hide_a_moderate_overrun(window, keeps_share):
+    peers = {}
+    for index, overrun in enumerate([1.0, 1.0, 1.0, 1.9]):
+        overruns = Overruns(tuple((step, overrun) for step in range(1, 5)), None, 8.0)
+        capacity = Capacity(200, 120, Throughput(2.0, 20.0), overruns, max_open_steps=2)
+        peers[f"p{index:02}"] = Heartbeat(pool=PoolReport(capacity=capacity))
+    division, _ = solve_labs(estimate_labs(peers, 5, GRADIENT_BYTES, window), window=window)
+    assert (division.shard_counts["p03"] == 128) == keeps_share

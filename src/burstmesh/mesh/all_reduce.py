@@ -310,6 +310,7 @@ class AllReduce:
             return None
 
         def finish_check(packed: Buffer | None) -> None:
+            self._merge_timer.finish_merge(len(payload), self._runtime.get_time())
             if self._is_closed:
                 return
             if packed is not None:
@@ -318,6 +319,7 @@ class AllReduce:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
+        self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((self.step_id.step,), decode_intact_chunk, finish_check)
 
     def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:

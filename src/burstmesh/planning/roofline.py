@@ -47,8 +47,8 @@ UPDATE_S_PER_VALUE = 3e-9
 """The peer's optimizer pass."""
 MUON_FLOPS_PER_S = 1.4e12
 """Of six threads with AVX-512 BF16, without the overlap with the gather (journal/muon.md)."""
-MERGE_S_PER_BYTE = 3e-9
-"""An owner's time for each byte of the sums that it merges."""
+MERGE_S_PER_BYTE = 2e-9
+"""A peer's time for each byte of the sums that it merges, and of the finished chunks."""
 STEP_OVERHEAD = 1.3
 """A pool's time over that of its two phases, from the slowest worker and from transfer costs."""
 BUSY_OVERHEAD = 1.12

@@ -28,14 +28,24 @@ def estimate_workload(
     return Workload(shard_count, *sizes, majority, window)
 
 
-def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: float) -> Labs:
+def estimate_labs(
+    peers: Mapping[str, Heartbeat], step: int, gradient_bytes: float, window: int = 1
+) -> Labs:
     """The median overrun is left out, since the model adds the links' time itself."""
     capacities = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
-    pools = estimate_pools(capacities, estimate_overruns(capacities, step, counts_open=True))
+    overruns = estimate_overruns(capacities, step, counts_open=True)
+    for name, capacity in capacities.items():
+        # With two open steps, only a pool with spare time is timed from the start of its step.
+        if (step_count := min(window, capacity.max_open_steps)) > 1:
+            overruns[name] = max(1.0, overruns[name] / step_count)
+    pools = estimate_pools(capacities, overruns)
     speeds = {name: heartbeat.speed for name, heartbeat in peers.items()}
     probed_names = {name for name, speed in speeds.items() if speed.is_probed}
-    uplinks = _estimate_rates({n: s.uplink for n, s in speeds.items()}, probed_names)
-    downlinks = _estimate_rates({n: s.downlink for n, s in speeds.items()}, probed_names)
+    median_lan = median_high(speed.lan_bytes_per_s or math.inf for speed in speeds.values())
+    uplinks = _estimate_rates({n: s.uplink for n, s in speeds.items()}, probed_names, median_lan)
+    downlinks = _estimate_rates(
+        {n: s.downlink for n, s in speeds.items()}, probed_names, median_lan
+    )
     updates_s = _estimate_costs({n: s.update_s for n, s in speeds.items()}, MIN_DELAY_S)
     merge_costs = _estimate_costs(
         {n: s.merge_s_per_byte for n, s in speeds.items()}, MIN_DELAY_S / max(1, gradient_bytes)
@@ -43,7 +53,6 @@ def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: flo
     for name in (name for name, speed in speeds.items() if not speed.merge_s_per_byte):
         merge_costs[name] *= updates_s[name] / median_low(updates_s.values())
     traffic_costs = _estimate_traffic_costs(speeds)
-    median_lan = median_high(speed.lan_bytes_per_s or math.inf for speed in speeds.values())
     return {
         name: pools[name]._replace(
             uplink=uplinks[name],
@@ -59,11 +68,18 @@ def estimate_labs(peers: Mapping[str, Heartbeat], step: int, gradient_bytes: flo
     }
 
 
-def _estimate_rates(reports: Mapping[str, RateReport], probed_names: set[str]) -> dict[str, float]:
-    """An unmeasured link counts as the median, unless it has clearly outrun its probe."""
+def _estimate_rates(
+    reports: Mapping[str, RateReport], probed_names: set[str], lan_rate: float
+) -> dict[str, float]:
+    """An unmeasured link counts as the median, unless it has clearly outrun its probe.
+
+    If all are unmeasured, they share their interfaces with pools, whose rate is `lan_rate`.
+    """
     rates = {name: report.bytes_per_s for name, report in reports.items() if report.bytes_per_s}
     if not rates:
-        return dict.fromkeys(reports, math.inf)
+        return dict.fromkeys(
+            reports, max(lan_rate, *(r.peak_bytes_per_s for r in reports.values()))
+        )
     unmeasured_names = reports.keys() - rates.keys()
     fastest_rate = max([*rates.values(), *(reports[n].peak_bytes_per_s for n in unmeasured_names)])
     if fastest_rate < BURST_RATIO * max(rates.values()):

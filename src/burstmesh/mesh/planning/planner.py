@@ -112,7 +112,7 @@ class Planner:
     ) -> dict[str, int]:
         """For each lab that is too slow for `step`, return the batch that would include it."""
         workload = self._estimate_workload(step, member_count, gradient_bytes)
-        labs = estimate_labs(peers, step, gradient_bytes)
+        labs = estimate_labs(peers, step, gradient_bytes, workload.window)
         return find_lagging_labs(labs, workload, solve_step(labs, workload, labs))
 
     def revise_plans(
@@ -204,7 +204,7 @@ class Planner:
         counts = count_owed_chunks(plan, workload.shard_count, usable)
         counts = {link: count for link, count in counts.items() if frozenset(link) not in failovers}
         if plan.step not in self._times.predictions_s:  # An earlier leader has planned it.
-            labs = estimate_labs(usable, plan.step, workload.gradient_bytes)
+            labs = estimate_labs(usable, plan.step, workload.gradient_bytes, workload.window)
             division = solve_step(labs, workload, labs)
             self._times.predictions_s[plan.step] = estimate_step_s(labs, workload, division)
         now = self._runtime.get_time()
@@ -270,7 +270,7 @@ class Planner:
         conditions = (pools, sizes, owners, previous and previous.version, period)
         if plan and self._conditions.get(step) == (conditions, plan.assignments, plan.owners):
             return plan.assignments, plan.owners
-        labs = estimate_labs(usable, step, workload.gradient_bytes)
+        labs = estimate_labs(usable, step, workload.gradient_bytes, workload.window)
         last_plan = plan if plan and plan.assignments else previous
         assignments, chunks = self._choice.plan_step(step, labs, workload, owners, last_plan)
         self._conditions[step] = (conditions, tuple(assignments), chunks)
@@ -292,7 +292,7 @@ class Planner:
         if len(owners) < len(plan.owners):
             owned = ChunkSet(sum(chunks.mask for chunks in owners.values()))
             unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
-            labs = estimate_labs(usable, plan.step, workload.gradient_bytes)
+            labs = estimate_labs(usable, plan.step, workload.gradient_bytes, workload.window)
             model = StepModel(labs, workload, sorted(contributors or labs))
             added = interleave_chunks(divide_chunks(model, possible_owners), unowned)
             owners |= {name: owners.get(name, ChunkSet()) | added[name] for name in added}

@@ -181,7 +181,10 @@ class LanRate:
 
 
 class MergeTimer:
-    """The wall time in which an owner has merges outstanding, for each byte of their sums."""
+    """The wall time in which a peer has merges or checks of chunks outstanding, for each byte.
+
+    They share a queue, so timing only the merges would make a peer with fewer chunks seem slower.
+    """
 
     def __init__(self) -> None:
         self.s_per_byte = StepSamples()

@@ -5,7 +5,7 @@ that owns the fraction f of the chunks
 
     sends     (1 - f) S + (n - 1) f F
     receives  (c - 1) f S + (1 - f) F
-    merges    c f S, and codes the resulting f F
+    merges    c f S, and codes or checks F
 
 A relay also receives and sends every byte of the links that it forwards. This *exchange* overlaps
 the pools' last backward pass. See journal/planner.md.
@@ -144,13 +144,13 @@ class StepModel:
             (received, lab.downlink),
             (Cost(received.fixed + pool_bytes, received.per_share), max(lab.lan, lab.downlink)),
         )
-        merged_bytes = len(self.contributors) * sum_bytes + self.workload.gradient_bytes
-        merge_s = merged_bytes * lab.merge_s_per_byte
+        merge_s = len(self.contributors) * sum_bytes * lab.merge_s_per_byte
+        check_s = self.workload.gradient_bytes * lab.merge_s_per_byte
         traffic = Cost(
             delay_s + (pool_bytes + sent.fixed + received.fixed) * lab.traffic_s_per_byte,
             (sent.per_share + received.per_share) * lab.traffic_s_per_byte,
         )
-        return [Cost(delay_s, merge_s), traffic] + [
+        return [Cost(delay_s + check_s, merge_s), traffic] + [
             Cost(delay_s + size.fixed / rate, size.per_share / rate + UNHIDDEN_SHARE * merge_s)
             for size, rate in transfers
         ]
