@@ -267,7 +267,9 @@ class Planner:
         is_due = previous and list_computed(previous, self._run.get_shard_count(step - 1), usable)
         period = self._runtime.get_time() // RECHECK_INTERVAL_S if is_due else None
         sizes = {n: (c.core_count.bit_length(), bool(c.throughput)) for n, c in capacities.items()}
-        conditions = (pools, sizes, owners, previous and previous.version, period)
+        probes = (a for a in (previous.assignments if previous else ()) if a.is_probe)
+        samples = [capacities[a.name].overruns.samples for a in probes if a.name in capacities]
+        conditions = (pools, sizes, samples, owners, previous and previous.version, period)
         if plan and self._conditions.get(step) == (conditions, plan.assignments, plan.owners):
             return plan.assignments, plan.owners
         labs = estimate_labs(usable, step, workload.gradient_bytes, workload.window)
