@@ -28,6 +28,9 @@ ends after 60 further steps. The table has the wrong committed steps of the 8 se
 The probabilities are assumptions, and 8 seeds cannot separate the last three rows' differences from chance. No real faulty machine was measured.
 With 15 hosts, the bound for a fault that needs real data grows from 13 steps to between 17 and 34, since the verifier computes one sample at a time.
 A larger `audit_fraction` below 1 no longer shortens it.
+No bound is 0 without repeating every task: [any protocol](bugs/majority-misses-retraction.md#no-protocol-prevents-it) commits a wrong term that no check has read.
+The earlier bound is reachable, and was not built: 1.28 samples a step need 1.3 to 2.6 cores of the peer's machine, whose CPU already limits a step, and a process of up
+to `worker_memory` for each. `test_every_host_is_sampled_at_the_rate_of_the_audit_fraction` is the expected failure.
 
 One canary of the 355M shape took 0.48 to 0.53 CPU-seconds (mixed), 0.31 to 0.35 (int8) and 0.75 to 0.98 (full) on a loaded AMD EPYC, in 92 or 144 MiB.
 

@@ -69,6 +69,17 @@ def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(fault_step, f
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sample is computed at a time")
+def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction():
+    host_count, samples_per_step = 6, 2
+    simulated = PilotPool(
+        host_count, [1] * host_count, audit_fraction=samples_per_step / host_count
+    )
+    for _ in range(host_count // samples_per_step + 2):
+        simulated.run_step()
+    assert simulated.counters["verification"] >= host_count
+
+
 def test_samples_find_a_fault_of_the_peers_machine_and_exclude_no_healthy_host():
     shard_count, audit_fraction = 3, 0.5
     simulated = PilotPool(shard_count, [1, 1], get_bits=lambda _: 12, audit_fraction=audit_fraction)
