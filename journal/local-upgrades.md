@@ -20,8 +20,19 @@ infer it, and a lab that was down or had changed its program in the last minute 
 ## Costs
 
 - A stopped approver does not count. A late peer must reach a majority, where one upgraded member sufficed.
-- A backup from before a withdrawal stages that upgrade again in its own lab.
 - A peer that is stopped, or whose program breaks, in the seconds after it became ready leaves the others without a majority until it returns.
+
+## Withdrawals are the exception
+
+The first version stored nothing elsewhere, so a backup from before `upgrade --withdraw` staged the upgrade again, and that lab counted toward a majority.
+
+| Option | Outcome |
+|---|---|
+| Count a staged upgrade only while `/dev/shm` has a copy | Not built. Every reboot before the step would withdraw a lab's consent |
+| Bind it to the file's inode and ctime | Not built. It misses volume snapshots |
+| **The ledger replicates the sequence of each lab's latest withdrawn upgrade** | Chosen. Only that lab reads it, and it can only void an upgrade, so no stored entry ever counts toward one |
+
+A peer is not due until a majority has shown it their ledgers, or a member runs the new version. The second case keeps a late peer, whose links are refused, from waiting for good.
 
 ## Check
 

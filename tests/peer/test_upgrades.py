@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.peer.upgrade import ANNOUNCEMENT_S
@@ -92,6 +93,26 @@ def test_restored_backup_does_not_start_a_withdrawn_version(tmp_path):
     run_cli("upgrade", first.directory, "--withdraw")
     with run_peers(peers, until_step=3):
         wait_for_version(peers, get_version())
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_members_keep_a_withdrawal_from_a_restored_backup(tmp_path, is_running):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    stage_upgrade(first, 1)
+    copy_directory(first.directory, tmp_path / "backup")
+    if not is_running:
+        run_cli("upgrade", first.directory, "--withdraw")
+    with run_peers(peers, until_step=1):
+        if is_running:
+            run_cli("upgrade", first.directory, "--withdraw")
+        wait_until(lambda: load_ledger(second.directory).void_upgrades)
+    copy_directory(tmp_path / "backup", first.directory)
+    stage_upgrade(second, 1)
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: "this lab has withdrawn it" in first.read_output())
+        assert list(map(get_running_version, peers)) == [get_version()] * 2
+        stage_upgrade(first, 1)
+        wait_for_version(peers, "99.0")
 
 
 def test_useless_decisions_are_refused(tmp_path):

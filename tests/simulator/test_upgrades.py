@@ -54,6 +54,21 @@ def test_peer_that_was_down_upgrades_by_the_notes_of_refused_links(monkeypatch, 
     assert simulation.world.counters["upgraded"] == 3 - ignores_notes
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_withdrawn_upgrade_of_a_restored_lab_completes_no_majority(is_restored):
+    simulation, (restored, other, _) = start_simulation(3)
+    simulation.upgrades.start_upgrade([restored], 1)
+    backup = restored.upgrade_file, restored.approvals
+    if is_restored:
+        restored.stage_upgrade(None)
+    simulation.world.run_until(lambda: False, 3)
+    restored.stop()
+    restored.upgrade_file, restored.approvals = backup
+    other.stage_upgrade(restored.upgrade_file.staged)
+    restored.start()
+    assert simulation.world.run_until(lambda: other.version == "1", 30) != is_restored
+
+
 def test_restored_files_of_one_lab_do_not_repeat_a_reverted_upgrade():
     simulation, peers = start_simulation(3)
     upgrades, (restored, other, _) = simulation.upgrades, peers

@@ -114,7 +114,7 @@ class EvidenceCopy(Section, frozen=True, kw_only=True):
 
 AnyApproval: TypeAlias = AmendmentApproval | MemberApproval
 ApprovalT = TypeVar("ApprovalT", AmendmentApproval, MemberApproval)
-_EntryT = TypeVar("_EntryT", AmendmentApproval, MemberApproval, EvidenceCopy)
+_EntryT = TypeVar("_EntryT", AmendmentApproval, MemberApproval, EvidenceCopy, Approval)
 
 
 class ApprovalSequences(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -123,6 +123,7 @@ class ApprovalSequences(msgspec.Struct, frozen=True, kw_only=True, array_like=Tr
     amendments: dict[str, int] = msgspec.field(default_factory=dict)
     members: dict[str, int] = msgspec.field(default_factory=dict)
     hosts: dict[str, int] = msgspec.field(default_factory=dict)
+    void_upgrades: dict[str, int] = msgspec.field(default_factory=dict)
 
     def includes(self, other: Self) -> bool:
         pairs = zip(astuple(self), astuple(other), strict=True)
@@ -136,6 +137,8 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
     amendments: dict[str, AmendmentApproval] = msgspec.field(default_factory=dict)
     members: dict[str, MemberApproval] = msgspec.field(default_factory=dict)
     hosts: dict[str, EvidenceCopy] = msgspec.field(default_factory=dict)
+    void_upgrades: dict[str, Approval] = msgspec.field(default_factory=dict)
+    """The latest staged upgrade that each lab has withdrawn or replaced. Only that lab reads it."""
 
     @classmethod
     def from_member(cls, member: Member, *approvals: AnyApproval | None) -> Self:
@@ -151,6 +154,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
             amendments={key: approval.sequence for key, approval in self.amendments.items()},
             members={key: approval.sequence for key, approval in self.members.items()},
             hosts={key: copy.sequence for key, copy in self.hosts.items()},
+            void_upgrades={key: approval.sequence for key, approval in self.void_upgrades.items()},
         )
 
     def get_decisions(
@@ -168,6 +172,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
             amendments=_select_newer(self.amendments, known.amendments),
             members=_select_newer(self.members, known.members),
             hosts=_select_newer(self.hosts, known.hosts),
+            void_upgrades=_select_newer(self.void_upgrades, known.void_upgrades),
         )
 
     def limit_size(self) -> Self:
@@ -182,6 +187,7 @@ class ApprovalSet(Section, frozen=True, kw_only=True):
             amendments=self.amendments | newer.amendments,
             members=self.members | newer.members,
             hosts=self.hosts | newer.hosts,
+            void_upgrades=self.void_upgrades | newer.void_upgrades,
         )
 
 

@@ -136,7 +136,7 @@ def _read_approvals(path: Path) -> ApprovalSet | None:
         stored = msgspec.json.decode(payload, type=_StoredLedger)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
-    return ApprovalSet(amendments=stored.amendments, members=stored.members, hosts=stored.hosts)
+    return ApprovalSet().merge(stored)
 
 
 def _write_approvals(path: Path, approvals: ApprovalSet) -> None:

@@ -5,6 +5,7 @@ from typing import Literal, Self
 
 from msgspec.structs import replace
 
+from burstmesh.config.approvals import Approval, ApprovalSet
 from burstmesh.config.run import Section
 from burstmesh.config.toml import load_optional_toml
 from burstmesh.errors import InputError
@@ -24,6 +25,8 @@ class Upgrade(Section, frozen=True, kw_only=True):
 class UpgradeFile(Section, frozen=True, kw_only=True):
     version: Literal[1] = 1
     staged: Upgrade | None = None
+    sequence: int = 1
+    """Orders the lab's staged upgrades, like that of an approval."""
     applied: tuple[Upgrade, ...] = ()
     """Oldest first."""
 
@@ -43,6 +46,11 @@ class UpgradeFile(Section, frozen=True, kw_only=True):
                 f"this peer has already upgraded from version {version} to {latest.new_version}; "
                 f"use {latest.program}, or go back with `burstmesh upgrade --withdraw`"
             )
+
+    def create_withdrawal(self, approver_id: str) -> ApprovalSet:
+        """Return the ledger entry that voids the staged upgrade in every backup of this file."""
+        withdrawal = Approval(sequence=self.sequence, is_withdrawn=True)
+        return ApprovalSet(void_upgrades={approver_id: withdrawal})
 
     def apply_upgrade(self, upgrade: Upgrade) -> Self:
         return replace(self, staged=None, applied=(*self.applied, upgrade))

@@ -6,6 +6,8 @@ refused handshakes, which work between any two versions. Reports expire, and are
 Once a majority has passed its step, each peer checks its program again, and is then *ready*. A
 ready peer refuses a withdrawal, and executes its program when a majority is ready too. A member
 that runs the new version counts as ready.
+
+A backup may have an upgrade that its lab has since withdrawn. The members' ledgers record that.
 """
 
 import contextlib
@@ -88,13 +90,16 @@ class Upgrader:
         self._reports: dict[str, tuple[UpgradeReport, float]] = {}
         """Each other peer's latest one, and the time at which it expires."""
         self._staged: Upgrade | None = None
+        self._sequence = 0
+        self._is_confirmed = False
+        """A majority has known of no withdrawal, or a member already runs the staged version."""
         self._check: Future[str] | None = None
         self._checked_at = -math.inf
         self._check_error: str | None = None
         self._is_due = self._is_ready = False
         node.on_upgrade_report = self._handle_report
 
-    def stage_upgrade(self, upgrade: Upgrade | None) -> None:
+    def stage_upgrade(self, upgrade: Upgrade | None, sequence: int) -> None:
         """None withdraws the staged one. Raise InputError if the others may rely on that."""
         if self._is_ready and upgrade != self._staged:
             raise InputError(
@@ -102,7 +107,7 @@ class Upgrader:
                 "that it upgrades now; `burstmesh upgrade --withdraw` can go back afterwards"
             )
         self._staged, self._check, self._checked_at = upgrade, None, -math.inf
-        self._check_error = None
+        self._sequence, self._check_error = sequence, None
         if self._node.neighbors.received:
             self._node.neighbors.broadcast(self._create_report())
 
@@ -110,6 +115,8 @@ class Upgrader:
         """Call this about once a second. Return the upgrade if the peer must execute it now."""
         now = self._runtime.get_time()
         self._reports = {key: entry for key, entry in self._reports.items() if entry[1] > now}
+        if self._staged and not self._is_ready:
+            self._check_withdrawal(self._staged)
         is_executable = self._staged and self._advance_checks(self._staged, now)
         if self._staged or any(report.offer for report in self._list_reports()):
             self._node.neighbors.broadcast(self._create_report())
@@ -135,6 +142,16 @@ class Upgrader:
     def _list_reports(self) -> list[UpgradeReport]:
         return [report for report, _ in self._reports.values()]
 
+    def _check_withdrawal(self, upgrade: Upgrade) -> None:
+        ledger, versions = self._node.ledger, [report.version for report in self._list_reports()]
+        self._is_confirmed |= ledger.is_current or upgrade.new_version in versions
+        if ledger.sequences.void_upgrades.get(self._own_id, 0) >= self._sequence:
+            logger.warning(
+                "ignoring the upgrade to version %s in upgrades.toml: this lab has withdrawn it",
+                upgrade.new_version,
+            )
+            self.stage_upgrade(None, self._sequence)
+
     def _advance_checks(self, upgrade: Upgrade, now: float) -> bool:
         """Return whether a check has just passed while this peer and a majority were ready."""
         is_due = self._has_passed_step(upgrade) and self._has_majority(upgrade, ("due", "ready"))
@@ -158,7 +175,9 @@ class Upgrader:
 
     def _has_passed_step(self, upgrade: Upgrade) -> bool:
         steps = [self._node.catch_up.known_step, *(r.step for r in self._list_reports())]
-        return max(steps) >= upgrade.step or self._has_majority(upgrade, ())
+        return self._is_confirmed and (
+            max(steps) >= upgrade.step or self._has_majority(upgrade, ())
+        )
 
     def _has_majority(self, upgrade: Upgrade, states: tuple[UpgradeState, ...]) -> bool:
         """Count the members that run the new version, or offer it in one of `states`.

@@ -4,13 +4,14 @@ On the socket, each message is one line of JSON. The peer sends a Reply when it 
 turn, the client sends one request, and the peer sends a second Reply once the effect is durable.
 """
 
+import time
 from typing import TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import MAX_LIST_BYTES
-from burstmesh.config.approvals import ApprovalSet, MemberApproval
+from burstmesh.config.approvals import ApprovalSet, MemberApproval, get_approver_id
 from burstmesh.config.members import check_members, check_new_members
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import (
@@ -28,7 +29,7 @@ from burstmesh.directory.invitations import (
     load_invitations,
 )
 from burstmesh.directory.members import read_membership
-from burstmesh.directory.upgrades import Upgrade, load_upgrades
+from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net import revocation_file
@@ -101,7 +102,10 @@ class StageUpgrade(Request, frozen=True):
                 "run `upgrade` with the installation that the peer uses now"
             )
         staged = Upgrade(old_version=version, **msgspec.structs.asdict(self))
-        store.save_upgrades(replace(upgrades, staged=staged), version)
+        void_sequences = store.get_approvals().sequences.void_upgrades.values()
+        sequence = max(time.time_ns(), 1 + max([upgrades.sequence, *void_sequences]))
+        store.save_upgrades(replace(upgrades, staged=staged, sequence=sequence), version)
+        _record_withdrawal(store, upgrades)
 
 
 class WithdrawUpgrade(Request, frozen=True):
@@ -116,6 +120,13 @@ class WithdrawUpgrade(Request, frozen=True):
             upgrades.check_version(self.version)
         version = self.version if self.is_reversion else get_version()
         store.save_upgrades(upgrades.withdraw_upgrades(version), version)
+        _record_withdrawal(store, upgrades)
+
+
+def _record_withdrawal(store: DecisionStore, previous: UpgradeFile) -> None:
+    if previous.staged:
+        approver_id = get_approver_id(load_own_member(store.directory))
+        store.add_approvals(previous.create_withdrawal(approver_id))
 
 
 class RevokeCredentials(Request, frozen=True):

@@ -48,7 +48,8 @@ class RunningStore(DecisionStore):
         super().__init__(directory)
         self._node, self._pool, self._upgrader = core.node, core.pool, upgrader
         self._outstanding_sequence: int | None = None
-        upgrader.stage_upgrade(load_upgrades(directory).get_staged(get_version()))
+        upgrades = load_upgrades(directory)
+        upgrader.stage_upgrade(upgrades.get_staged(get_version()), upgrades.sequence)
         self.add_approvals(load_all_approvals(directory))
         self._queue_write(partial(remove_legacy_files, directory))
 
@@ -62,7 +63,7 @@ class RunningStore(DecisionStore):
         self._node.ledger.add_approvals(approvals)
 
     def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
-        self._upgrader.stage_upgrade(upgrades.get_staged(version))
+        self._upgrader.stage_upgrade(upgrades.get_staged(version), upgrades.sequence)
         self._upgrader.reported_version = version
         super().save_upgrades(upgrades, version)
 

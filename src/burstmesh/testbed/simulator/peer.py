@@ -178,7 +178,9 @@ class SimulatedPeer:
             self.vote_digest_disk.replace_contents({})
 
     def approve_change(self, approval: AmendmentApproval | MemberApproval) -> None:
-        own = ApprovalSet.from_member(self.member, approval)
+        self.add_approvals(ApprovalSet.from_member(self.member, approval))
+
+    def add_approvals(self, own: ApprovalSet) -> None:
         self.approvals = self.approvals.merge(own)
         if self.node:
             self.node.ledger.add_approvals(own)

@@ -7,6 +7,7 @@ other's links, and exchange only the notes of their handshakes.
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
+from burstmesh.config.approvals import get_approver_id
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, Upgrade, UpgradeFile
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.membership import Members
@@ -24,12 +25,16 @@ class UpgradablePeer(SimulatedPeer):
     staged_upgrades: frozenset[Upgrade] = frozenset()
     """All that its lab has ever staged."""
     on_upgrade: Callable[["UpgradablePeer", Upgrade], None]
+    _upgrade_sequence = 0
 
     def stage_upgrade(self, upgrade: Upgrade | None) -> None:
         """Run `burstmesh upgrade`, or for None, `upgrade --withdraw`."""
+        self._upgrade_sequence += 1
         if self.node:
-            self.upgrader.stage_upgrade(upgrade)
-        self.upgrade_file = UpgradeFile(staged=upgrade)
+            self.upgrader.stage_upgrade(upgrade, self._upgrade_sequence)
+        if self.upgrade_file.staged:
+            self.add_approvals(self.upgrade_file.create_withdrawal(get_approver_id(self.member)))
+        self.upgrade_file = UpgradeFile(staged=upgrade, sequence=self._upgrade_sequence)
         if upgrade:
             self.staged_upgrades |= {upgrade}
 
@@ -43,7 +48,8 @@ class UpgradablePeer(SimulatedPeer):
         super()._start_node()
         if self.node:
             upgrader = Upgrader(self.process, self.node, self.member, "run", self._start_check)
-            upgrader.stage_upgrade(self.upgrade_file.get_staged(self.version))
+            upgrades = self.upgrade_file
+            upgrader.stage_upgrade(upgrades.get_staged(self.version), upgrades.sequence)
             self.upgrader, self.host.version = upgrader, self.version
             self.host.create_note = upgrader.create_note
             self.host.handle_note = upgrader.handle_note
