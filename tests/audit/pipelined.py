@@ -20,7 +20,7 @@ STATUS_FEATURES = ["two_planned_steps", "member_relay", "standalone_relay"]
 """Each is counted in the replies to `status`."""
 VOCABULARY_SIZE = 1003
 POLL_INTERVAL_S = 0.5
-LEAD_STEPS = 150
+LEAD_STEPS = 100
 """Three `amend` commands must end within this many steps, or their approvals lapse."""
 RUN_CONFIG = """seed = {seed}
 steps = 1000000
@@ -191,8 +191,11 @@ async def amend_pipeline(mesh: Mesh, names) -> None:
     for directory in [".", *names[:3]]:
         (mesh.directory / directory / "run.toml").write_text(text)
     await asyncio.gather(*(mesh.run_command("amend", name) for name in names[:3]))
-    while mesh.reported_step < first_step - 6:
-        await mesh.wait_for_step(min(first_step - 6, mesh.reported_step + 10))
+    while mesh.reported_step < first_step - 15:
+        await asyncio.gather(
+            mesh.wait_for_step(mesh.reported_step + 1),
+            faults.inject_fault(mesh, mesh.random.choice(faults.BACKGROUND_FAULTS), ""),
+        )
     await asyncio.gather(
         faults.inject_fault(mesh, faults.restart_peer, names[0]),
         faults.inject_fault(mesh, faults.pause_peer, names[1]),
