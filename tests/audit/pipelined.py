@@ -168,6 +168,13 @@ async def lose_all_relays(mesh: Mesh, _) -> None:
         await faults.check_minority(mesh, [*others, *mesh.addressed_names], [])
 
 
+async def stall_connections(mesh: Mesh, _) -> None:
+    """As when a NAT loses entries, single streams of links and circuits fall silent for good."""
+    writers = [writer for writer in mesh.network.connections if mesh.random.random() < 0.15]
+    with faults.apply_link_fault(mesh.network.stalled_connections, writers):
+        await mesh.wait_for_step(mesh.reported_step + 8)
+
+
 async def fail_relays_and_peers(mesh: Mesh, names) -> None:
     relay_fault = mesh.random.choice([pause_relay, restart_relay])
     await asyncio.gather(
@@ -219,5 +226,6 @@ SCENARIOS = [
     fail_relays_and_peers,
     lose_two_relays,
     lose_all_relays,
+    stall_connections,
     amend_pipeline,
 ]

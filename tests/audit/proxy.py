@@ -38,6 +38,8 @@ class Network:
 
     def __init__(self, get_pids: Callable[[], dict[str, int]]) -> None:
         self.stalled: Counter[Direction] = Counter()
+        self.stalled_connections: Counter[asyncio.StreamWriter] = Counter()
+        """By the keys of `connections`. Both directions stall."""
         self.throttled: Counter[Direction] = Counter()
         self.corrupted: Counter[Direction] = Counter()
         self.has_slow_uplinks = False
@@ -67,19 +69,19 @@ class Network:
         with contextlib.suppress(OSError, asyncio.CancelledError):
             peer_reader, peer_writer = await asyncio.open_connection(host, PEER_PORT)
             await asyncio.gather(
-                self._copy_bytes(reader, peer_writer, (source, name)),
-                self._copy_bytes(peer_reader, writer, (name, source)),
+                self._copy_bytes(reader, peer_writer, (source, name), writer),
+                self._copy_bytes(peer_reader, writer, (name, source), writer),
             )
         writer.close()
         del self.connections[writer]
 
-    async def _copy_bytes(self, reader, writer, direction: Direction) -> None:
+    async def _copy_bytes(self, reader, writer, direction: Direction, key) -> None:
         with contextlib.suppress(OSError):
             connection = writer.get_extra_info("socket")
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             while True:
                 data = await reader.read(1 << 18)
-                while self.stalled[direction]:
+                while self.stalled[direction] or self.stalled_connections[key]:
                     await asyncio.sleep(0.05)
                 if not data or writer.is_closing():
                     break

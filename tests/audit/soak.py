@@ -93,6 +93,7 @@ SCENARIOS = [
     *[fail_peers] * 10,
     *[faults.split_mesh, faults.cut_links_partially, lose_two_relays] * 2,
     pipelined.lose_all_relays,
+    pipelined.stall_connections,
     faults.outlast_timeouts,
     amend_pipeline,
     remove_and_add_member,
