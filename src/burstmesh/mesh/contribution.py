@@ -22,7 +22,6 @@ from burstmesh.mesh.step_contribution import (
     StepContribution,
     Tokens,
     WorkerPool,
-    get_range,
 )
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
@@ -226,7 +225,7 @@ class Contribution:
     def is_streamed(self, pool_step_id: StepId, shards: ShardSet) -> bool:
         """Return whether some sums of this assignment have left, but not all."""
         work = self.find_step(pool_step_id)
-        return work is not None and get_range(shards) in work.streamed
+        return work is not None and shards.get_bounds() in work.streamed
 
     def handle_pool_failure(
         self, pool_step_id: StepId, failed: ShardSet, message: str
@@ -237,7 +236,7 @@ class Contribution:
         if work.step_id:
             self.on_progress()
             self._runtime.call_later(0, self.follow_plans)
-        return work.handle_pool_failure(get_range(failed), message)
+        return work.handle_pool_failure(failed.get_bounds(), message)
 
     def _update_timer(self, work: StepContribution) -> None:
         """The time of an assignment includes the wait for its tokens."""

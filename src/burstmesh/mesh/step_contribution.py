@@ -130,7 +130,7 @@ class StepContribution:
         return plan is not None and probe in plan.assignments
 
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
-        shards, index = get_range(pool_sum.shards), pool_sum.gradient_index
+        shards, index = pool_sum.shards.get_bounds(), pool_sum.gradient_index
         if index in self._assigned.get(shards, ()):
             self.buffered_sums.setdefault(shards, {})[index] = pool_sum
             self.forward_sums()
@@ -211,7 +211,3 @@ class StepContribution:
         self.buffered_sums.pop(shards, None)
         self.results.forwarded_sums.pop(shards, None)
         self.streamed.discard(shards)
-
-
-def get_range(shards: ShardSet) -> ShardRange:
-    return (shards.mask & -shards.mask).bit_length() - 1, shards.mask.bit_length()

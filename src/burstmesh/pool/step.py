@@ -30,7 +30,7 @@ from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link
-from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
+from burstmesh.training.shards import ChunkSet, ShardSet, iterate_bits
 from burstmesh.transfer import messages
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.deferred import DeferredCall
@@ -359,6 +359,6 @@ class PoolStep:
 
 
 def _get_range(shards: ShardSet) -> range:
-    indices = range(get_lowest_bit(shards.mask), shards.mask.bit_length())
+    indices = range(*shards.get_bounds())
     check_invariant(len(indices) == len(shards), "an assignment's shards must be consecutive")
     return indices

@@ -37,6 +37,10 @@ class ShardSet:
     def from_bytes(cls, data: bytes) -> Self:
         return cls(int.from_bytes(data, "little"))
 
+    def get_bounds(self) -> tuple[int, int]:
+        """Return the arguments of `from_range` for a set of consecutive indices."""
+        return get_lowest_bit(self.mask), self.mask.bit_length()
+
     def to_bytes(self) -> bytes:
         return self.mask.to_bytes((self.mask.bit_length() + 7) // 8, "little")
 

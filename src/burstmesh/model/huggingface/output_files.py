@@ -1,6 +1,7 @@
 """The files of an export in its output directory. An export replaces only what an export wrote."""
 
 import fcntl
+import hashlib
 import os
 import shutil
 import tempfile
@@ -136,10 +137,7 @@ def _undo_move(source: Path, target: Path) -> None:
 
 def _hash_file(path: Path) -> str:
     with path.open("rb") as stream:
-        hasher = blake3()
-        while piece := stream.read(1 << 20):
-            hasher.update(piece)
-    return hasher.hexdigest()
+        return hashlib.file_digest(stream, blake3).hexdigest()  # type: ignore[type-var]
 
 
 def _remove_if_empty(directory: Path) -> None:

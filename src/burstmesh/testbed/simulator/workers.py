@@ -124,11 +124,11 @@ class SimulatedLauncher:
         for worker in list(self.workers.values()):
             worker.stop("killed")
 
-    def remove_machine(self, machine: Machine, resets_links: bool = True) -> None:
+    def remove_machine(self, machine: Machine) -> None:
         if machine in self.machines:
             self.machines.remove(machine)
         for worker in [worker for worker in self.workers.values() if worker.machine is machine]:
-            worker.stop("killed", resets_links)
+            worker.stop("killed")
 
     def report_exit(self, worker: "SimulatedWorker", kind: ExitKind) -> None:
         del self.workers[worker.worker_id]
