@@ -181,6 +181,9 @@ class MemoryBudget:
                 self._reclaimer.start()
         return descriptor, mapping
 
+    def has_spill_files(self) -> bool:
+        return bool(self._spilled)
+
     def _count_resident_bytes(self) -> int:
         return sum(map(len, self._resident))
 
@@ -222,6 +225,11 @@ class MemoryBudget:
         if message not in self._logged_messages:
             self._logged_messages.add(message)
             logger.warning("%s", message)
+
+
+def has_spill_files() -> bool:
+    """Return whether touching a buffer may wait for the disk, which must not hold the GIL."""
+    return bool(_budgets) and _budgets[-1].has_spill_files()
 
 
 def allocate_state_array(count: int) -> NDArray[np.float32]:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from burstmesh.memory import has_spill_files
 from burstmesh.net import sockets
 from burstmesh.net.credential import Revocations, get_fork_label, list_credential_digests
 from burstmesh.net.frames import FrameParser, WireProtocol
@@ -97,10 +98,7 @@ class Connection:
         """Send as much of the written data as the kernel accepts."""
         if unsent := self._unsent:
             try:
-                if sum(map(len, unsent)) <= RECORD_BYTES:
-                    count = send_bytes(self.socket, b"".join(unsent))
-                else:
-                    count = self.socket.sendmsg(unsent, (), socket.MSG_NOSIGNAL)
+                count = self._write_socket(unsent)
             except BlockingIOError:
                 return
             while unsent and count >= len(unsent[0]):
@@ -126,6 +124,11 @@ class Connection:
             buffer[: len(data)], self._received_data = data, self._received_data[len(data) :]
             return len(data)
         return self._read_socket(buffer, keeps_gil=len(buffer) < RECORD_BYTES)
+
+    def _write_socket(self, parts: list[Buffer]) -> int:
+        if sum(map(len, parts)) <= RECORD_BYTES:
+            return send_bytes(self.socket, b"".join(parts))
+        return self.socket.sendmsg(parts, (), socket.MSG_NOSIGNAL)
 
     def _read_socket(self, buffer: memoryview, keeps_gil: bool) -> int:
         """A payload may be in a spill file, whose page faults must not hold the GIL."""
@@ -201,8 +204,8 @@ class TlsConnection(Connection):
     def write(self, *parts: Buffer) -> None:
         with self._session_lock:
             for part in filter(None, parts):
-                if len(part) <= RECORD_BYTES:
-                    self._cipher.encrypt_record(bytes(part))
+                if len(part) <= RECORD_BYTES or not has_spill_files():
+                    self._cipher.encrypt_records(part)
                 else:
                     self._session.write(part)
             ciphertext = self._outgoing.read()
@@ -218,10 +221,13 @@ class TlsConnection(Connection):
             self._set_low_water_mark(len(buffer) - RECORD_BYTES)
         return count
 
+    def _write_socket(self, parts: list[Buffer]) -> int:
+        return send_bytes(self.socket, parts[0] if len(parts) == 1 else b"".join(parts))
+
     def _decrypt_into(self, buffer: memoryview) -> int:
         plaintext = self._plaintext or self._decrypt_records(len(buffer))
         count = min(len(buffer), len(plaintext))
-        if count < RECORD_BYTES:
+        if count < RECORD_BYTES or not has_spill_files():
             buffer[:count] = plaintext[:count]
         else:  # This releases the GIL, as `_read_socket` does.
             np.copyto(np.frombuffer(buffer, np.uint8, count), plaintext[:count])

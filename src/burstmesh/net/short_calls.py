@@ -9,8 +9,12 @@ import ctypes
 import os
 import socket
 import ssl
-from ctypes import c_char, c_char_p, c_int, c_size_t, c_ssize_t, c_void_p
+from ctypes import c_char, c_int, c_size_t, c_ssize_t, c_void_p
 from typing import Any
+
+import numpy as np
+
+from burstmesh.runtime import Buffer
 
 _libc = ctypes.PyDLL(None, use_errno=True)
 for _function in (_libc.recv, _libc.send):
@@ -23,9 +27,14 @@ def receive_bytes(connection: socket.socket, buffer: memoryview) -> int:
     return _check_count(_libc.recv(connection.fileno(), address, len(buffer), socket.MSG_DONTWAIT))
 
 
-def send_bytes(connection: socket.socket, data: bytes) -> int:
+def send_bytes(connection: socket.socket, data: Buffer) -> int:
     flags = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
-    return _check_count(_libc.send(connection.fileno(), data, len(data), flags))
+    return _check_count(_libc.send(connection.fileno(), _get_address(data), len(data), flags))
+
+
+def _get_address(data: Buffer) -> bytes | int:
+    """`ctypes` takes no read-only view."""
+    return data if isinstance(data, bytes) else np.frombuffer(data, np.uint8).ctypes.data
 
 
 def _check_count(count: int) -> int:
@@ -39,7 +48,7 @@ def _load_openssl() -> ctypes.PyDLL | None:
     try:
         library = ctypes.PyDLL(_ssl.__file__)
         library.SSL_read.argtypes = (c_void_p, c_void_p, c_int)
-        library.SSL_write.argtypes = (c_void_p, c_char_p, c_int)
+        library.SSL_write.argtypes = (c_void_p, c_void_p, c_int)
         library.SSL_get_error.argtypes = (c_void_p, c_int)
         return library if library.OpenSSL_version_num() == ssl.OPENSSL_VERSION_NUMBER else None
     except (AttributeError, OSError):
@@ -76,7 +85,8 @@ class RecordCipher:
                 raise ssl.SSLWantReadError
         return int(self._session.read(len(buffer), buffer))
 
-    def encrypt_record(self, data: bytes) -> None:
+    def encrypt_records(self, data: Buffer) -> None:
         """A memory BIO accepts all of `data` at once."""
-        if not (self._handle and _openssl.SSL_write(self._handle, data, len(data)) > 0):
+        handle = self._handle
+        if not (handle and _openssl.SSL_write(handle, _get_address(data), len(data)) > 0):
             self._session.write(data)
