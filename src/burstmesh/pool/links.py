@@ -96,6 +96,8 @@ class LinkMonitor:
     def update_workers(self, workers: Collection[Worker]) -> None:
         """Finish and start rounds, and set each worker's link delay."""
         estimator, counts = self._estimator, Counter(worker.memory_domain for worker in workers)
+        for worker in estimator.presumed_silent:
+            self._probes.probe_peer(worker, 0)
         if self._generation != self._context.generation:
             self._generation, self._task_s = self._context.generation, math.inf
             for history in self._histories.values():

@@ -281,8 +281,11 @@ class Dispatcher:
         estimator, scheduler, has_moved = self._estimator, self._scheduler, False
         queued_count = _count_queued_shards(scheduler.list_queued())
         tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed]
+        # These are about to move too, so the first retries must leave them spares.
+        impaired = {t for t in tasks if t.role and estimator.is_in_outage(t.role.worker)}
         for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
             assert task.role
+            impaired.discard(task)
             worker, remaining_s = task.role.worker, scheduler.estimate_remaining_s(task)
             factor = _MOVE_FACTOR ** min(1 + len(task.lost_workers), 32)
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
@@ -314,7 +317,7 @@ class Dispatcher:
                 self._start_audit(task, ranking)
             else:
                 queued_count += len(task.indices)
-                queued_count -= self._start_retry(task, ranking, queued_count)
+                queued_count -= self._start_retry(task, ranking, queued_count + len(impaired))
         return has_moved
 
     def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:

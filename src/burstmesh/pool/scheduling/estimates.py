@@ -41,6 +41,8 @@ _FORWARD_FRACTION = 1 / 3
 _MIN_COMMON_HOSTS = 6
 _MAX_COMMON_TIMEOUTS = 4
 """A delay of most hosts' reports is the peer's or its link's, for up to this many timeouts."""
+_MIN_OUTAGE_HOSTS = 16
+"""An outage is the silence of an eighth of the workers, on at least this many hosts."""
 _TOTAL_TIMEOUTS = 3
 """A silent aggregator keeps its total this long, since its host's shards are lost with that."""
 _MIN_SAMPLE_S = 0.2
@@ -58,6 +60,7 @@ class _WorkerEstimate:
     sampled_at: float = 0.0
     sampled_report: Report = field(default_factory=Report)
     sampled_contention: float = 1.0
+    heard_at: float = 0.0
     silent_since: float | None = None
     occupied_since: float | None = None
     """Since when the worker has been unavailable without a running attempt."""
@@ -87,6 +90,9 @@ class Estimator:
         self.report_interval_s = _choose_report_interval_s(_UNMEASURED_TASK_S, 0)
         self.running: dict[Worker, Attempt] = {}
         """The attempts of all steps."""
+        self.presumed_silent: list[Worker] = []
+        """The idle workers that the latest update counts into an outage. Each needs a probe."""
+        self._has_outage = False
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
         self._cost_samples: defaultdict[CpuSet, dict[int, float]] = defaultdict(dict)
@@ -174,6 +180,26 @@ class Estimator:
             self._estimate_common_delay_s(), self._common_delay_ends_at - now
         )
         self._common_delay_ends_at = now + self._common_delay_s
+        self._detect_outage(workers, now)
+
+    def _detect_outage(self, workers: Collection[Worker], now: float) -> None:
+        """Idle workers owe no report, so those of an outage would take the roles of the others."""
+        limit_s = self.timeout_s / 4
+        silent_since = now - self.report_interval_s - self._common_delay_s - limit_s
+        late = {
+            worker: estimate.silent_since
+            for worker, estimate in self._workers.items()
+            if estimate.silent_since is not None and estimate.silent_since <= silent_since
+        }
+        host_count = len({worker.memory_domain for worker in late})
+        self._has_outage = host_count >= _MIN_OUTAGE_HOSTS and 8 * len(late) >= len(workers)
+        self.presumed_silent = []
+        if self._has_outage:
+            began_at = min(silent_since, median_low(late.values()) + self.report_interval_s)
+            for worker, estimate in self._workers.items():
+                if worker not in late and estimate.heard_at < began_at:
+                    estimate.silent_since = silent_since
+                    self.presumed_silent.append(worker)
 
     def _estimate_common_delay_s(self) -> float:
         """Return three times the silence that some worker on two thirds of the hosts exceeds."""
@@ -246,6 +272,7 @@ class Estimator:
 
     def handle_report(self, worker: Worker, is_answer_due: bool) -> None:
         estimate, report, now = self._workers[worker], worker.report, self._context.get_time()
+        estimate.heard_at = now
         estimate.silent_since = now if is_answer_due or report.promises_heartbeat else None
         if report.is_available or any(attempt.state != "finished" for attempt in report.attempts):
             estimate.occupied_since = None
@@ -332,6 +359,9 @@ class Estimator:
         """Return whether `worker` has missed a whole report."""
         return self.get_silence_s(worker) > self.report_interval_s
 
+    def is_in_outage(self, worker: Worker) -> bool:
+        return self._has_outage and self.get_silence_s(worker) > 0
+
     def is_silent(self, worker: Worker) -> bool:
         return self.get_silence_s(worker) > self.timeout_s
 
@@ -348,7 +378,7 @@ class Estimator:
         The workers of a CPU set that is slow as a whole still serve each other.
         """
         is_slow = self.is_slow(worker) and self.is_throttled(worker)
-        return not is_slow and self.get_delay_s(worker) <= self.timeout_s
+        return not is_slow and self.get_delay_s(worker) <= self.timeout_s / (1 + self._has_outage)
 
     def can_keep_total(self, worker: Worker) -> bool:
         """Return whether waiting for `worker` may cost less than computing its total again."""

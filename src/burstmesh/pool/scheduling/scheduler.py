@@ -182,8 +182,12 @@ class Scheduler:
         for report in worker.report.attempts if not worker.report.is_available else ():
             if (held := self.attempts.get(report.role_id)) and held.task.role is held:
                 held.task.role = None
-        now, ready = self._context.get_time(), self._manager.ready
-        holders = tuple(h for h in task.checkpoint_holders if h is None or h in ready)
+        now, ready, estimator = self._context.get_time(), self._manager.ready, self._estimator
+        holders = tuple(
+            holder
+            for holder in task.checkpoint_holders
+            if holder is None or (holder in ready and not estimator.is_in_outage(holder))
+        )
         task.set_checkpoint_holders(holders)
         sources = holders if task.lost_workers else ()
         predecessors = (
