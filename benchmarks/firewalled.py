@@ -130,6 +130,9 @@ def run_mesh(options, cleanups):
         lost_steps = sum(durations_s) / step_s - len(durations_s)
         print(f"{signal_number.name} {victim.name} ({role}): links {links}")
         print(f"  lost {lost_steps:.1f} steps of {step_s:.2f} s in {durations_s}")
+        later_step_s = statistics.mean(measure_steps(peers[-1], time.time(), 6))
+        failover_steps = (sum(durations_s) - later_step_s * len(durations_s)) / step_s
+        print(f"  {failover_steps:.1f} of them beyond the later steps of {later_step_s:.2f} s")
         print(f"  at Unix time {start_time:.2f}, with a load average of {os.getloadavg()[0]:.0f}")
         victim.send_signal(signal.SIGKILL)
         victim.wait_for_exit()
