@@ -37,7 +37,7 @@ def test_a_dispatch_estimates_each_attempt_a_few_times(workers_per_machine, monk
     assert max(call_counts) < 8 * WORKER_COUNT
 
 
-@pytest.mark.parametrize("pause_s", [0.02, 0.11])
+@pytest.mark.parametrize("pause_s", [0.02, 0.08])
 def test_an_outage_of_busy_and_idle_workers_costs_one_round(monkeypatch, pause_s):
     """The report interval is that of 1,000 workers. Each further round would take another one."""
     monkeypatch.setattr(estimates, "_MAX_REPORTS_PER_S", 64)
