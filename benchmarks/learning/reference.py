@@ -17,6 +17,7 @@ from benchmarks.learning.trials import Trial, parse_trial
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.run import RunConfig
 from burstmesh.data.corpus import open_corpus
+from burstmesh.kernels.selected import kernels
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.reader import create_initial_state
@@ -72,15 +73,14 @@ def run_trial(directory: Path, trial: Trial) -> None:
     """Append the result to results.jsonl in `directory`, which holds the corpus."""
     if trial.prediction != 1:  # No setting selects this, and the process ends afterward.
         predict_buffer = WeightVersion.predict_buffer
-        WeightVersion.predict_buffer = lambda version, chunk, previous, weights, exponents: (
-            predict_buffer(
-                version,
-                chunk,
-                weights - trial.prediction * (weights - previous),
-                weights,
-                exponents,
-            )
-        )
+
+        def scale_prediction(version, chunk, previous, weights, exponents):
+            kernels.finish_batch()  # Computes `weights`.
+            previous = weights - trial.prediction * (weights - previous)
+            kernels.start_batch()
+            return predict_buffer(version, chunk, previous, weights, exponents)
+
+        WeightVersion.predict_buffer = scale_prediction
     start_time, records, byte_count = time.monotonic(), [], 0
     with tempfile.TemporaryDirectory() as name:
         run = create_run(trial, directory.resolve() / "corpus", Path(name))

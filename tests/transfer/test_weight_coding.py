@@ -4,11 +4,18 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from burstmesh.transfer.weight_coding import apply_delta, encode_delta
+from burstmesh.transfer import weight_coding
+from burstmesh.transfer.weight_coding import apply_delta, compute_digest
 
 VALUES = np.random.default_rng(0).normal(0, 0.02, (2, 1 << 16))
 BASE = VALUES[0].astype(ml_dtypes.bfloat16).tobytes()
 UPDATED = (VALUES[0] + VALUES[1] / 100).astype(ml_dtypes.bfloat16).tobytes()
+
+
+def encode_delta(base, buffer):
+    digest, delta = weight_coding.encode_delta(base, buffer)
+    assert digest == compute_digest(buffer)
+    return delta
 
 
 def apply_in_place(base, delta):

@@ -14,7 +14,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "f90776e7542046508d368da3f90f29b5"
+EXPECTED_DIGEST = "edea742329c368c2bec0e007f5267a52"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 _PRODUCT_SHAPES = (32, 112, 576), (37, 70, 601)
@@ -116,3 +116,6 @@ def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
     kernels.symmetrize(direction.reshape(16, 16), sums, 0.3, direction.reshape(16, 16), 0.7, 1.1)
     kernels.update_muon(*state[:3], *state, coefficients, direction, 2, *terms)
     yield from state
+    digest = np.zeros(32, np.uint8)
+    kernels.hash_parts(digest, packed, _create_values("hashed", False, 9000), weights)
+    yield digest

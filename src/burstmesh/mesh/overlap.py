@@ -135,10 +135,7 @@ class StepOverlap:
         That has its own queue, since a pass over the state can take many seconds.
         """
         replica, contribution, pool_step_id = self._replica, self._contribution, work.pool_step_id
-        chunks, step = replica.state.layout.chunks, pool_step_id.step
-
-        def check_version() -> bool:
-            return all(map(version.is_intact, chunks))
+        step = pool_step_id.step
 
         def finish_check(is_intact: bool) -> None:
             if (checked := contribution.find_step(pool_step_id)) and is_intact:
@@ -148,4 +145,4 @@ class StepOverlap:
                 replica.report_fault(f"the weights of step {step} have changed in memory")
 
         submit = self._context.runtime.submit
-        work.verify_weights = partial(submit, "versions", check_version, finish_check)
+        work.verify_weights = partial(submit, "versions", version.is_intact, finish_check)

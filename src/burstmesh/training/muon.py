@@ -13,9 +13,8 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
-from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import check_result, get_scratch
+from burstmesh.training.batches import batch_kernels
 from burstmesh.training.optimizer import plan_update
 from burstmesh.training.orthogonalization import Bf16, orthogonalize
 from burstmesh.training.schedule import get_bias_correction
@@ -76,20 +75,20 @@ class Direction:
         coefficients = update.muon_coefficients.copy()
         coefficients[0] = self._estimate_gradient_scale()
         values = allocate_buffer(2 * math.prod(matrix.shape)).view(np.uint16)
-        for (chunk, span, matrix_span), uses in zip(matrix.pieces, self._uses, strict=True):
-            first_block, offset = divmod(span.start, BLOCK_SIZE)
-            block_count = -(-span.stop // BLOCK_SIZE) - first_block
-            exponents, terms = update.combine_uses(chunk, uses)
-            blend = output = values[matrix_span]
-            if output.size != block_count * BLOCK_SIZE:
-                blend = get_scratch(2 * block_count * BLOCK_SIZE).view(np.uint16)
-            inputs = self._state.get_arrays(chunk)[1], exponents, coefficients
-            result = kernels.blend_momentum(
-                blend, *inputs, first_block, update.finish_shift, *terms
-            )
-            check_result(result, chunk.size)
-            if blend is not output:
-                output[:] = blend[offset : offset + output.size]
+        gradients = list(map(update.combine_uses, (p.chunk for p in matrix.pieces), self._uses))
+        copies = []
+        with batch_kernels():
+            for (chunk, span, matrix_span), gradient in zip(matrix.pieces, gradients, strict=True):
+                (exponents, terms), (first_block, offset) = gradient, divmod(span.start, BLOCK_SIZE)
+                blend = output = values[matrix_span]
+                if offset or span.stop % BLOCK_SIZE:  # The kernel writes whole blocks.
+                    size = offset + output.size
+                    blend = np.empty(size + -size % BLOCK_SIZE, np.uint16)
+                    copies.append((output, blend[offset:size]))
+                inputs = self._state.get_arrays(chunk)[1], exponents, coefficients
+                kernels.blend_momentum(blend, *inputs, first_block, update.finish_shift, *terms)
+        for output, blend in copies:
+            output[:] = blend
         scale = _ADAMW_RMS * math.sqrt(max(matrix.shape))
         orthogonalize(values.reshape(matrix.shape), update.settings.optimizer.ns_steps, scale)
         return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
@@ -104,17 +103,12 @@ class Direction:
         for chunk, _, _ in self.matrix.pieces if self._is_after_clipping else ():
             second_moment = self._state.get_arrays(chunk)[2]
             means, others = np.split(second_moment, [chunk.matrix_size // BLOCK_SIZE])
-            square_sum += BLOCK_SIZE * _sum_in_order(means) + _sum_in_order(others)
+            square_sum += BLOCK_SIZE * kernels.sum_values(means) + kernels.sum_values(others)
         if not square_sum:
             return update.gradient_scale
         correction = get_bias_correction(update.settings.optimizer.betas[1], update.step - 1)
         usual_norm = math.sqrt(square_sum / correction)
         return min(update.gradient_scale, usual_norm / max(usual_norm, update.gradient_norm))
-
-
-def _sum_in_order(values: Floats) -> float:
-    """NumPy does not specify the order of `sum`."""
-    return float(np.cumsum(values, dtype=np.float64)[-1]) if values.size else 0.0
 
 
 class EarlyDirections:

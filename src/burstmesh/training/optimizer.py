@@ -19,6 +19,7 @@ from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
+from burstmesh.training.batches import batch_kernels, request_hash
 from burstmesh.training.codec import check_result, get_scratch
 from burstmesh.training.fixed_point import combine_uses, get_gradient_shift
 from burstmesh.training.orthogonalization import Bf16
@@ -30,7 +31,6 @@ from burstmesh.training.state import (
     create_quantum_rule,
     get_denominator_eps,
     get_quantum_eps,
-    hash_arrays,
 )
 
 CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0}
@@ -122,17 +122,22 @@ def preview_chunk(
     chunk: Chunk,
     packed: Sequence[Buffer],
     direction: Bf16 | None = None,
+    on_queued: Callable[[Floats, NDArray[np.int8]], None] = lambda *_: None,
 ) -> tuple[bytes, Floats, NDArray[np.int8]]:
     """Return the hash, weights and exponents that `chunk` will have, without changing `state`.
 
-    The weights are in the thread's scratch memory.
+    The weights are in the thread's scratch memory. `on_queued` gets them and the exponents within
+    the batch of kernels that computes them.
     """
     gradient = update.combine_uses(chunk, packed)
     values = get_scratch(sum(array.nbytes for array in state.get_arrays(chunk))).view(np.float32)
     arrays = values[: chunk.size], values[chunk.size : 2 * chunk.size], values[2 * chunk.size :]
     exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
-    _update_chunk(state, update, chunk, *gradient, direction, [*arrays, exponents])
-    return hash_arrays([values]), arrays[0], exponents
+    with batch_kernels():
+        _update_chunk(state, update, chunk, *gradient, direction, [*arrays, exponents])
+        on_queued(arrays[0], exponents)
+        chunk_hash = request_hash([values])
+    return bytes(chunk_hash), arrays[0], exponents
 
 
 def apply_chunk(
@@ -143,7 +148,9 @@ def apply_chunk(
     direction: Bf16 | None = None,
 ) -> None:
     outputs = (*state.get_arrays(chunk), state.get_exponents(chunk))
-    _update_chunk(state, update, chunk, *update.combine_uses(chunk, packed), direction, outputs)
+    gradient = update.combine_uses(chunk, packed)
+    with batch_kernels():
+        _update_chunk(state, update, chunk, *gradient, direction, outputs)
 
 
 def finish_update(state: TrainingState, update: Update) -> None:
@@ -166,15 +173,15 @@ def _update_chunk(
     direction: Bf16 | None,
     outputs: Sequence[NDArray[Any]],
 ) -> None:
-    """Write the weights, both moments and the exponents of `chunk` after `update` to `outputs`."""
+    """Queue the kernels that write the next weights, moments and exponents to `outputs`."""
     inputs, shift, muon_size = state.get_arrays(chunk), update.finish_shift, 0
     if direction is not None:
         arrays = *outputs[:3], *inputs, exponents, update.muon_coefficients, direction
-        check_result(kernels.update_muon(*arrays, shift, *terms), chunk.size)
+        kernels.update_muon(*arrays, shift, *terms)
         muon_size = direction.size
     if muon_size < chunk.size:
         starts = muon_size, muon_size, muon_size // BLOCK_SIZE, muon_size // BLOCK_SIZE
-        result = kernels.update_adamw(
+        kernels.update_adamw(
             *(array[start:] for array, start in zip([*outputs, *inputs], starts * 2, strict=False)),
             exponents,
             update.coefficients,
@@ -183,7 +190,6 @@ def _update_chunk(
             shift,
             *terms,
         )
-        check_result(result, chunk.size)
     # AdamW's kernel derives the exponents from its denominators, which suffices for the usual eps.
     if muon_size or update.quantum_rule.data != update.denominator_rule.data:
         kernels.derive_exponents(outputs[3], outputs[2], update.quantum_rule)

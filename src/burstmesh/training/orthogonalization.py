@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.native.workspace import Allocator, get_product_bytes, multiply
+from burstmesh.training.batches import batch_kernels
 from burstmesh.training.codec import get_scratch
 
 Bf16 = NDArray[np.uint16]
@@ -27,15 +28,26 @@ def orthogonalize(matrix: Bf16, step_count: int, scale: float) -> None:
     """Replace `matrix` by `scale` times the result of `step_count` iterations."""
     _Workspace(counter := Allocator(), *matrix.shape)
     workspace = _Workspace(Allocator(get_scratch(counter.used_bytes)), *matrix.shape)
+    workspace.multiply_lower(matrix, matrix, matrix.shape[0] > matrix.shape[1])
+    norm = max(math.sqrt(math.fsum(workspace.sums.diagonal().tolist())), _MIN_NORM)
+    with batch_kernels():
+        result = _run_iterations(matrix, workspace, step_count, norm, scale)
+    if result is not matrix:
+        matrix[:] = result
+
+
+def _run_iterations(
+    matrix: Bf16, workspace: "_Workspace", step_count: int, norm: float, scale: float
+) -> Bf16:
+    """`workspace.sums` holds the first R. Return `matrix` or the workspace's copy."""
     gram, factor, second_factor = workspace.squares
     is_tall = matrix.shape[0] > matrix.shape[1]
     group_size = 2 if max(matrix.shape) >= _MIN_PAIRED_ASPECT_RATIO * min(matrix.shape) else 1
     source, target = matrix, workspace.copy
     for step in range(0, step_count, group_size):
-        workspace.multiply_lower(source, source, is_tall)
-        norm = 1.0
-        if step == 0:
-            norm = max(math.sqrt(math.fsum(workspace.sums.diagonal().tolist())), _MIN_NORM)
+        if step:
+            workspace.multiply_lower(source, source, is_tall)
+            norm = 1.0
         workspace.store_sums(gram, 1 / (norm * norm))
         factor_scale = (scale if step + group_size >= step_count else 1) / norm
         if min(group_size, step_count - step) == 1:
@@ -52,8 +64,7 @@ def orthogonalize(matrix: Bf16, step_count: int, scale: float) -> None:
         left, right = (source, factor) if is_tall else (factor, source)
         multiply(target, left, right, workspace.product_memory)
         source, target = target, source
-    if source is not matrix:
-        matrix[:] = source
+    return source
 
 
 def count_orthogonalization_flops(shape: tuple[int, int], step_count: int) -> int:

@@ -2,9 +2,13 @@
 
 from collections.abc import Mapping, Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.matrices import MuonMatrix
+from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training import optimizer
 from burstmesh.training.fixed_point import get_losses
@@ -58,15 +62,22 @@ class Transition:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         state, uses = self.state, self._get_uses(chunk)
         direction = self._direction_reader.read_chunk(chunk, is_last_use=False)
+        version_hashes = []
+
+        def predict_buffer(weights: Floats, exponents: NDArray[np.int8]) -> None:
+            for version in self.versions[-1:]:
+                previous = state.get_arrays(chunk)[0]
+                version_hashes.append(version.predict_buffer(chunk, previous, weights, exponents))
+
         chunk_hash, weights, exponents = optimizer.preview_chunk(
-            state, self.update, chunk, uses, direction
+            state, self.update, chunk, uses, direction, predict_buffer
         )
         self.chunk_hashes[chunk.index] = chunk_hash
         self.exponent_copies[chunk.index] = exponents.tobytes()
         if not self.versions:
             return retain_buffer(encode_weights(chunk, state.run.precision, weights, exponents))
         self._store_previous_version(chunk)
-        self.versions[-1].predict_buffer(chunk, state.get_arrays(chunk)[0], weights, exponents)
+        self.versions[-1].finish_buffer(chunk, *version_hashes)
         return self.versions[0].get_buffer(chunk)
 
     def list_hashes(self) -> list[bytes]:
@@ -111,8 +122,9 @@ class Transition:
         direction = self._direction_reader.read_chunk(chunk, is_last_use=True)
         optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), direction)
         if previous_weights is not None:
-            exponents = state.get_exponents(chunk)
-            self.versions[-1].predict_buffer(chunk, previous_weights, weights, exponents)
+            version, exponents = self.versions[-1], state.get_exponents(chunk)
+            version_hash = version.predict_buffer(chunk, previous_weights, weights, exponents)
+            version.finish_buffer(chunk, version_hash)
 
     def advance_step(self) -> None:
         """Set the state's scalars and versions, once every chunk is previewed or applied."""

@@ -20,6 +20,7 @@ from burstmesh.model.layout import BLOCK_SIZE, Chunk, Layout
 from burstmesh.model.stage import Floats
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer
+from burstmesh.training.batches import compute_hashes, request_hash
 
 STORED_VERSION_COUNT = 2
 """Of a state whose step has a gradient delay."""
@@ -46,25 +47,29 @@ class WeightVersion:
 
     def set_buffer(self, chunk: Chunk, buffer: Buffer) -> None:
         memory = self._allocate_memory()
-        start, stop = self._offsets[chunk.index : chunk.index + 2]
-        np.copyto(memory[start:stop], np.frombuffer(buffer, np.uint8))
+        np.copyto(self._view_chunk(memory, chunk), np.frombuffer(buffer, np.uint8))
         self.adopt_buffer(memory, chunk)
 
     def predict_buffer(
         self, chunk: Chunk, previous_weights: Floats, weights: Floats, exponents: NDArray[np.int8]
-    ) -> None:
-        """Set the buffer to `weights` after a repetition of the update from `previous_weights`."""
-        memory = self._allocate_memory()
-        start, stop = self._offsets[chunk.index : chunk.index + 2]
+    ) -> bytearray:
+        """Write `weights` after a repetition of the update from `previous_weights`.
+
+        It may be in a batch of kernels. Afterward, pass the resulting hash to `finish_buffer`.
+        """
+        output = self._view_chunk(self._allocate_memory(), chunk)
         bf16_count = _count_bf16_values(chunk, self._precision)
-        kernels.encode_weights(memory[start:stop], weights, previous_weights, bf16_count, exponents)
-        self.adopt_buffer(memory, chunk)
+        kernels.encode_weights(output, weights, previous_weights, bf16_count, exponents)
+        return request_hash([output])
+
+    def finish_buffer(self, chunk: Chunk, chunk_hash: bytes | bytearray) -> None:
+        self._buffers[chunk.index] = self._view_chunk(self._allocate_memory(), chunk).data
+        self.chunk_hashes[chunk.index] = bytes(chunk_hash)
 
     def adopt_buffer(self, memory: Bytes, chunk: Chunk) -> None:
         """Set the buffer of `chunk` to its bytes in `memory`, which is the same for all chunks."""
-        start, stop = self._offsets[chunk.index : chunk.index + 2]
-        self.memory, self._buffers[chunk.index] = memory, memory[start:stop].data
-        self.chunk_hashes[chunk.index] = self.hash_chunk(chunk)
+        self.memory = memory
+        self.finish_buffer(chunk, blake3(self._view_chunk(memory, chunk).data).digest())
 
     def get_buffer(self, chunk: Chunk) -> Buffer:
         """Return the weight buffer of `chunk`, which is empty until it is set."""
@@ -76,8 +81,11 @@ class WeightVersion:
     def hash_chunk(self, chunk: Chunk) -> bytes:
         return blake3(self.get_buffer(chunk)).digest()
 
-    def is_intact(self, chunk: Chunk) -> bool:
-        return self.hash_chunk(chunk) == self.chunk_hashes[chunk.index]
+    def is_intact(self) -> bool:
+        return compute_hashes([buffer] for buffer in self._buffers) == self.chunk_hashes
+
+    def _view_chunk(self, memory: Bytes, chunk: Chunk) -> Bytes:
+        return memory[self._offsets[chunk.index] : self._offsets[chunk.index + 1]]
 
     def _allocate_memory(self) -> Bytes:
         with self._allocation_lock:

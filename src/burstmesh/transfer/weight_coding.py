@@ -10,8 +10,10 @@ from blake3 import blake3
 
 from burstmesh.kernels.selected import kernels
 from burstmesh.runtime import Buffer
+from burstmesh.training.batches import batch_kernels, request_hash
 from burstmesh.training.codec import get_scratch
 
+_DIGEST_BYTES = 16
 ENTROPY_PARAMETERS = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
 )
@@ -19,13 +21,17 @@ ENTROPY_PARAMETERS = zstandard.ZstdCompressionParameters(
 
 
 def compute_digest(buffer: Buffer) -> bytes:
-    return blake3(buffer).digest(16)
+    return blake3(buffer).digest(_DIGEST_BYTES)
 
 
-def encode_delta(base: Buffer, buffer: Buffer) -> bytes:
+def encode_delta(base: Buffer, buffer: Buffer) -> tuple[bytes, bytes]:
+    """Return the digest of `buffer`, and the delta."""
     planes = get_scratch(len(buffer))
-    kernels.split_delta(planes, base, buffer)
-    return zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS).compress(planes.data)
+    with batch_kernels():
+        digest = request_hash([buffer])
+        kernels.split_delta(planes, base, buffer)
+    compressor = zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS)
+    return bytes(digest[:_DIGEST_BYTES]), compressor.compress(planes.data)
 
 
 def apply_delta(base: Buffer, delta: Buffer, output: memoryview) -> None:

@@ -18,6 +18,8 @@
  * the GIL unless its buffers are small. It allocates no arrays, and REQUIREs that its buffers are
  * large enough before it touches them.
  * A failed REQUIRE raises ValueError. The result is a Python float.
+ *
+ * Between `start_batch` and `finish_batch`, a thread's calls are only queued, and return None.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -120,6 +122,48 @@ static Py_ssize_t count_items(PyObject *object, char letter) {
     return PyList_Check(object) ? PyList_GET_SIZE(object) : object != Py_None;
 }
 
+/* A call with parsed arguments. Its views keep their buffers alive. */
+typedef struct Call {
+    struct Call *next;
+    Kernel *kernel;
+    const char *name;
+    Py_buffer *views;
+    Py_ssize_t view_count;
+    Argument arguments[];
+} Call;
+
+/* The calls of this thread's batch, and where the next one is linked. That is NULL without a batch. */
+static _Thread_local Call *batch_calls, **batch_end;
+
+static void free_call(Call *call) {
+    while (call->view_count) PyBuffer_Release(&call->views[--call->view_count]);
+    PyMem_Free(call->views);
+    PyMem_Free(call);
+}
+
+/* Runs and frees the list `calls`. Returns the last result, or the first one that is negative. */
+__attribute__((noinline)) static PyObject *run_calls(Call *calls) {
+    Py_ssize_t byte_count = 0;
+    for (Call *call = calls; call; call = call->next) {
+        if (!call->view_count) byte_count += MIN_BYTES_WITHOUT_GIL; /* It may block. */
+        for (Py_ssize_t index = 0; index < call->view_count; index++)
+            byte_count += call->views[index].len;
+    }
+    Result result = {0};
+    const char *name = NULL;
+    PyThreadState *thread_state = byte_count < MIN_BYTES_WITHOUT_GIL ? NULL : PyEval_SaveThread();
+    uint64_t previous_mode = swap_float_mode(DEFAULT_FLOAT_MODE);
+    for (Call *call = calls; call && !result.failed_condition && !(result.value < 0); call = call->next) {
+        Kernel *volatile kernel = call->kernel; /* Inlining could move arithmetic past the swap. */
+        result = kernel(call->arguments), name = call->name;
+    }
+    swap_float_mode(previous_mode);
+    if (thread_state) PyEval_RestoreThread(thread_state);
+    for (Call *next; calls; calls = next) next = calls->next, free_call(calls);
+    if (!result.failed_condition) return PyFloat_FromDouble(result.value);
+    return PyErr_Format(PyExc_ValueError, "%s requires %s", name, result.failed_condition);
+}
+
 __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const char *name,
         const char *signature, PyObject *const *objects, Py_ssize_t count) {
     if (count != (Py_ssize_t)strlen(signature))
@@ -128,8 +172,10 @@ __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const cha
     for (int index = 0; index < count; index++)
         item_count += count_items(objects[index], signature[index]);
     Py_buffer *views = PyMem_New(Py_buffer, item_count);
-    if (!views) return PyErr_NoMemory();
-    Argument arguments[count + 1];
+    Call *call = views ? PyMem_Malloc(sizeof(Call) + count * sizeof(Argument)) : NULL;
+    if (!call) return PyMem_Free(views), PyErr_NoMemory();
+    *call = (Call){NULL, kernel, name, views};
+    Argument *arguments = call->arguments;
     for (int index = 0; index < count && !PyErr_Occurred(); index++) {
         char letter = signature[index];
         PyObject *object = objects[index];
@@ -145,23 +191,23 @@ __attribute__((noinline)) static PyObject *call_kernel(Kernel *kernel, const cha
                 !parse_buffer(&views[view_count++], tolower(letter), argument))
                 PyErr_Format(PyExc_TypeError, "%s: argument %d is not a %c", name, index, letter);
     }
-    Result result = {0};
-    if (!PyErr_Occurred()) {
-        Py_ssize_t byte_count = 0;
-        for (Py_ssize_t index = 0; index < view_count; index++) byte_count += views[index].len;
-        bool keeps_gil = view_count && byte_count < MIN_BYTES_WITHOUT_GIL;
-        PyThreadState *thread_state = keeps_gil ? NULL : PyEval_SaveThread();
-        uint64_t previous_mode = swap_float_mode(DEFAULT_FLOAT_MODE);
-        Kernel *volatile opaque_kernel = kernel; /* Inlining could move arithmetic past the swap. */
-        result = opaque_kernel(arguments);
-        swap_float_mode(previous_mode);
-        if (thread_state) PyEval_RestoreThread(thread_state);
-    }
-    while (view_count) PyBuffer_Release(&views[--view_count]);
-    PyMem_Free(views);
-    if (result.failed_condition)
-        PyErr_Format(PyExc_ValueError, "%s requires %s", name, result.failed_condition);
-    return PyErr_Occurred() ? NULL : PyFloat_FromDouble(result.value);
+    call->view_count = view_count;
+    if (PyErr_Occurred()) return free_call(call), NULL;
+    if (!batch_end) return run_calls(call);
+    *batch_end = call, batch_end = &call->next;
+    Py_RETURN_NONE;
+}
+
+static PyObject *start_batch(PyObject *module, PyObject *unused) {
+    if (batch_end) return PyErr_Format(PyExc_RuntimeError, "batches of kernels cannot be nested");
+    batch_end = &batch_calls;
+    Py_RETURN_NONE;
+}
+
+static PyObject *finish_batch(PyObject *module, PyObject *unused) {
+    Call *calls = batch_calls;
+    batch_calls = NULL, batch_end = NULL;
+    return run_calls(calls);
 }
 
 /* Like bytes(buffer), but without the GIL during a large copy and its page faults. */
@@ -178,6 +224,8 @@ static PyObject *copy_to_bytes(PyObject *module, PyObject *buffer) {
     return copy;
 }
 
-__attribute__((constructor)) static void register_copy_to_bytes(void) {
+__attribute__((constructor)) static void register_functions(void) {
+    methods[method_count++] = (PyMethodDef){"start_batch", start_batch, METH_NOARGS};
+    methods[method_count++] = (PyMethodDef){"finish_batch", finish_batch, METH_NOARGS};
     methods[method_count++] = (PyMethodDef){"copy_to_bytes", copy_to_bytes, METH_O};
 }

@@ -73,6 +73,13 @@ KERNEL(update_muon, "FFFfffbfmi" TERMS) {
     RETURN(0);
 }
 
+/* (values): returns their sum in double precision, in order. */
+KERNEL(sum_values, "f") {
+    double sum = 0;
+    for (int64_t i = 0; i < arguments[0].size; i++) sum += ((const float *)arguments[0].data)[i];
+    RETURN(sum);
+}
+
 /* (output, sums, scale, addend, addend_scale, diagonal). Sets the bf16 matrix `output` to
  * scale * sums + addend_scale * addend + diagonal * I, with the lower triangle in both halves. */
 KERNEL(symmetrize, "Mmdmdd") {

@@ -33,6 +33,7 @@ from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.log_entries import StoredData
 from burstmesh.storage.snapshots import SnapshotHeader
 from burstmesh.storage.store import RestoredState, Store
+from burstmesh.training.batches import compute_hashes
 from burstmesh.training.partial import StepId
 from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum
@@ -447,9 +448,9 @@ class Replica:
         def sync_chunks() -> None:
             """The file holds what was in memory at the time of each write, so that is checked."""
             self._store.gradients.sync(step)
-            for digest, packed in list(unverified_chunks.items()):
-                if hash_bytes(packed) == digest:
-                    del unverified_chunks[digest]
+            hashes = compute_hashes([packed] for packed in unverified_chunks.values())
+            if hashes == list(unverified_chunks):
+                unverified_chunks.clear()
 
         def finish_sync() -> None:
             if unverified_chunks:

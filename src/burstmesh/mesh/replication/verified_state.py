@@ -18,9 +18,9 @@ from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
+from burstmesh.training.batches import Parts, compute_hashes
 from burstmesh.training.muon import Direction
 from burstmesh.training.optimizer import measure_chunk
-from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import WeightVersion
@@ -95,10 +95,8 @@ class VerifiedState:
             return transition.versions[-1].get_buffer(chunk) if transition.versions else weights
 
         def verify_inputs(chunk: Chunk) -> None:
-            verify_chunk(chunk)
-            for index in self.state.layout.chunk_gradient_indices[chunk.index]:
-                if hash_bytes(transition.gradient[index]) != digests[index]:
-                    raise CorruptMemoryError(CHANGED_CHUNK_FAULT)
+            indices = self.state.layout.chunk_gradient_indices[chunk.index]
+            verify_chunk(chunk, [(transition.gradient[i], digests[i]) for i in indices])
 
         def finish_chunk(chunk: Chunk, _: None) -> None:
             if chunk is self._chunks[-1]:
@@ -200,20 +198,31 @@ class VerifiedState:
             self._is_closed = True
             self._on_corruption(str(error))
 
-    def _create_verifier(self) -> Callable[[Chunk], None]:
+    def _create_verifier(self) -> Callable[..., None]:
         """Return the check for jobs that are submitted now, which a later commit leaves valid."""
         return partial(self._verify_chunk, self.header, self.state.versions)
 
     def _verify_chunk(
-        self, header: SnapshotHeader, versions: Sequence[WeightVersion], chunk: Chunk
+        self,
+        header: SnapshotHeader,
+        versions: Sequence[WeightVersion],
+        chunk: Chunk,
+        uses: Sequence[tuple[Buffer, bytes]] = (),
     ) -> None:
+        """`uses` holds gradient chunks and their hashes."""
+        inputs: list[Parts] = [self.state.get_arrays(chunk)]
+        inputs += [[version.get_buffer(chunk)] for version in versions]
+        expected = [header.chunk_hashes[chunk.index]]
+        expected += [version.chunk_hashes[chunk.index] for version in versions]
+        hashes = compute_hashes([*inputs, *([packed] for packed, _ in uses)])
         if (
-            self.state.hash_chunk(chunk) != header.chunk_hashes[chunk.index]
+            hashes[: len(expected)] != expected
             or self.state.get_exponents(chunk).tobytes() != self._exponent_copies[chunk.index]
-            or not all(version.is_intact(chunk) for version in versions)
         ):
             detail = f"chunk {chunk.index} of the state of step {header.step} has changed in memory"
             raise CorruptMemoryError(detail)
+        if hashes[len(expected) :] != [digest for _, digest in uses]:
+            raise CorruptMemoryError(CHANGED_CHUNK_FAULT)
 
 
 def _get_queue(index: int) -> str:

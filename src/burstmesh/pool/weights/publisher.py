@@ -157,12 +157,12 @@ class WeightPublisher:
         output = slot.view_chunk(index) if slot.is_shared else None
 
         def write_chunk() -> tuple[bytes, Buffer | None]:
-            digest, delta = compute_digest(buffer), None
-            if base is not None:
-                delta = retain_buffer(encode_delta(base, buffer))
+            digest, delta = (
+                (compute_digest(buffer), None) if base is None else encode_delta(base, buffer)
+            )
             if output is not None:
                 _copy_buffer(output, buffer)
-            return digest, delta
+            return digest, delta and retain_buffer(delta)
 
         slot.submitted[index] = generation, buffer if output is None else output
         self._submit_write(slot, index, buffer, write_chunk)
