@@ -67,3 +67,9 @@ The 200 Mbit/s rows are not comparable: only one is clipped, and 123f9b9's has t
 
 At 0c4f4ad0, workers on two hosts reached 1,936 and 1,992 MiB resident, above their cap of 1,907. On the host that was examined, a weight cache had been replaced.
 Huge pages kept parts of two segments mapped, and c3f156c6 removes them. No run on separate machines has that commit. Peers peaked at 10,662 MiB in a mesh.
+
+## A third question: why is a peer's link not full?
+
+The traces above show transfers that last twice as long as their bytes need, but not whether the peer's threads, TCP or the pool delays them.
+One machine has no round trip without netem, and no cores for four full-size optimizers. The smallest set-up that keeps a peer's bytes and one whole pool is four peers
+with 15, 3, 3 and 3 hosts. It records stack samples, each thread's CPU time and each socket's TCP state, and first the throughput of plain TCP on the same links.
