@@ -30,6 +30,11 @@ def summarize_core_time(
     return figures
 
 
+def count_lab_shards(peers: Sequence[Path], step: int) -> list[int]:
+    """Return the number of shards that each peer's pool has computed in `step`."""
+    return [len(read_shard_cpu_seconds([peer], step)) for peer in peers]
+
+
 def read_shard_cpu_seconds(peers: Sequence[Path], step: int) -> dict[int, float]:
     """Count the first finished attempt of each shard. Later ones are audits or repetitions."""
     attempts = []

@@ -14,7 +14,7 @@ from benchmarks.harness.accounting import summarize_workers
 from benchmarks.harness.report import Figures, summarize_commits
 from benchmarks.machines.baselines import DDP_WARMUP_STEPS
 from benchmarks.machines.bundle import load_bundle, load_bundle_run
-from benchmarks.machines.core_time import CPU_STATES, summarize_core_time
+from benchmarks.machines.core_time import CPU_STATES, count_lab_shards, summarize_core_time
 from benchmarks.machines.records import (
     Commit,
     HostKill,
@@ -52,6 +52,7 @@ def summarize_run(arguments: argparse.Namespace) -> Figures:
         "start_skew_s": max(start_times) - min(start_times),
         "committed_steps": len(commits),
         "step_s": durations,
+        "lab_shards_by_step": [count_lab_shards(peers, step + 1) for step in range(len(commits))],
         "peer_peak_mib": _get_peak_bytes(peer_samples) >> 20,
         "whole_run_faults": faults
         | {"host_kills": len(host_kills), "peer_kills": len(peer_kill_steps)},
