@@ -73,3 +73,7 @@ Huge pages kept parts of two segments mapped, and c3f156c6 removes them. No run 
 The traces above show transfers that last twice as long as their bytes need, but not whether the peer's threads, TCP or the pool delays them.
 One machine has no round trip without netem, and no cores for four full-size optimizers. The smallest set-up that keeps a peer's bytes and one whole pool is four peers
 with 15, 3, 3 and 3 hosts. It records stack samples, each thread's CPU time and each socket's TCP state, and first the throughput of plain TCP on the same links.
+
+**Answer.** Plain TCP filled the links (121 MB/s). The late peer's sockets held 5 to 15 MB unread, while the hypervisor withheld 2 to 4.5 of its cores for 10 to 30 s.
+Its threads [queued for the GIL](gil-convoy.md). After one such episode the planner gave the largest lab no shards for four steps, which then took 46 s each.
+The same set-up then checks each group of changes, since one machine shows neither the stolen time nor the round trips.
