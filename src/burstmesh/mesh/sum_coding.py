@@ -6,7 +6,6 @@ other planes. See journal/sum-coding.md.
 """
 
 import struct
-from itertools import pairwise
 
 import zstandard
 
@@ -27,15 +26,12 @@ def encode_sum(packed: Buffer, size: int) -> Buffer | None:
     planes = allocate_buffer(len(packed))
     coded_count = int(kernels.split_planes(planes, packed, size))
     if coded_count > 0:
-        offsets = [0, *(size // BLOCK_SIZE + i * coded_count * _PLANE_BYTES for i in range(3))]
+        stop = size // BLOCK_SIZE + 2 * coded_count * _PLANE_BYTES
+        # One call, since each one releases the GIL. A Huffman table for each part would save 1%.
         compressor = zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS)
-        stream, frame = compressor.compressobj(offsets[-1]), b""
-        for start, stop in pairwise(offsets):  # Each part gets its own Huffman table.
-            frame += stream.compress(planes[start:stop].data)
-            frame += stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
-        frame += stream.flush()
-        if (start := offsets[-1] - _HEADER.size - len(frame)) > 0:  # The other planes stay there.
-            planes.data[start : offsets[-1]] = _HEADER.pack(len(frame)) + frame
+        frame = compressor.compress(planes[:stop].data)
+        if (start := stop - _HEADER.size - len(frame)) > 0:  # The other planes stay there.
+            planes.data[start:stop] = _HEADER.pack(len(frame)) + frame
             return planes.data[start:]
     return None
 
