@@ -55,3 +55,9 @@ Two steps that share a link also end together, and then leave it idle together.
 
 The peer now requests all sums of the older step at once, and none of the newer while the older has a backlog. In a simulated pool that its peer's link limits,
 none of the newer step's 35 chunks arrived before the older step's last, against 16. The simulator has no slow event thread, so it cannot show the window's gain.
+
+## Serial job threads
+
+On real peers a wait for the GIL then took about 2.4 ms, so one thread made about 400 calls that release it a second. The all-reduce's one coding thread released it eight times a chunk.
+A peer with a backlog of sums sent 25 to 30 MB/s, with one chunk in each socket. A sum now takes one call of the compressor, for 0.5 to 1.5% more bytes. Coding has two threads, and merges and checks have four.
+Neither change was timed by itself: the machines of that comparison were Zen 3, whose hosts set the pace.

@@ -10,10 +10,15 @@ from burstmesh.runtime import Priority, ResultT, Runtime
 
 
 class PriorityJobs:
-    """The job thread pops from the heap while the event thread pushes. Both are atomic."""
+    """The job threads pop from the heap while the event thread pushes. Both are atomic.
 
-    def __init__(self, runtime: Runtime, queue: str) -> None:
-        self._runtime, self._queue = runtime, queue
+    A job on a busy peer mostly waits for the GIL, and several threads wait at the same time
+    (journal/gil-convoy.md). Their jobs may finish in any order.
+    """
+
+    def __init__(self, runtime: Runtime, name: str, thread_count: int) -> None:
+        self._runtime = runtime
+        self._queues = itertools.cycle(f"{name}-{index}" for index in range(thread_count))
         self._heap: list[tuple[Priority, int, Callable[[], Any], Callable[[Any], None]]] = []
         self._sequence_numbers = itertools.count()
 
@@ -24,7 +29,7 @@ class PriorityJobs:
         on_done: Callable[[ResultT], None],
     ) -> None:
         heapq.heappush(self._heap, (priority, next(self._sequence_numbers), function, on_done))
-        self._runtime.submit(self._queue, self._run_first_job, lambda finish_job: finish_job())
+        self._runtime.submit(next(self._queues), self._run_first_job, lambda finish: finish())
 
     def _run_first_job(self) -> Callable[[], None]:
         *_, function, on_done = heapq.heappop(self._heap)

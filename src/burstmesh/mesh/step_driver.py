@@ -55,8 +55,8 @@ class StepDriver:
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
         self._accused_names = ""
-        self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce")
-        self._coding_jobs = PriorityJobs(runtime, "coding")
+        self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce", thread_count=4)
+        self._coding_jobs = PriorityJobs(runtime, "coding", thread_count=2)
         log, membership = context.store.log, context.membership
 
         self.on_retraction: Callable[[int], None] = lambda step: None

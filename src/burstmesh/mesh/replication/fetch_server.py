@@ -88,7 +88,7 @@ class FetchServer:
         def is_corrupt() -> bool:
             return packed is not None and hash_bytes(packed) != key.digest
 
-        self._runtime.submit("all_reduce", is_corrupt, finish_check)
+        self._runtime.submit("all_reduce-0", is_corrupt, finish_check)
 
     def _read_item(self, key: ItemKey) -> tuple[bytes | None, bool]:
         """Return the item, and whether its absence would mean that the disk is corrupt."""
