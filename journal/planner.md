@@ -1,6 +1,6 @@
 # One plan a step, from separate capacities
 
-This supersedes the link estimate and the subsets of wan-traffic.md, lab-rates.md and cold-labs.md, and the planner section of relays.md.
+slow-episodes.md has later changes to the estimates. This supersedes the link estimate and the subsets of wan-traffic.md, lab-rates.md and cold-labs.md, and the planner section of relays.md.
 docs/internals/plans.md describes the result.
 
 ## Problem
