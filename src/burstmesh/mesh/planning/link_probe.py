@@ -120,10 +120,17 @@ class ProbeSchedule:
             for name, h in peers.items()
         }
         min_rate = FAST_SHARE * max(map(max, rates.values()))
+        min_count = FAST_SHARE * max(map(len, plan.owners.values()), default=0)
+
+        def is_slow(name: str) -> bool:
+            """On busy links, a probe is worth its delay only if the estimate has cost chunks."""
+            has_full_share = len(plan.owners.get(name, ())) >= min_count and plan.count_shards(name)
+            return min(rates[name]) < min_rate and (is_idle or not has_full_share)
+
         due_times = {
             name: self._probed_at.get(name, -math.inf) + get_interval_s(name)
             for name, heartbeat in peers.items()
-            if min(rates[name]) < min_rate or not heartbeat.speed.is_probed
+            if is_slow(name) or not heartbeat.speed.is_probed
         }
         for name in peers.keys() - due_times.keys() - self._probed_at.keys():
             if min(rates[name]) < math.inf:

@@ -1,10 +1,11 @@
 """Compares the leader's predictions with the durations of steps."""
 
 from collections import deque
+from statistics import mean
 
 SAMPLE_COUNT = 4
 MAX_AGE_RATIO = 4.0
-"""A step that takes longer than this multiple of its prediction has waited for an outage."""
+"""A step that exceeds both its prediction and the last two steps this much has had an outage."""
 
 
 class StepTimes:
@@ -14,6 +15,7 @@ class StepTimes:
         self._repaired_steps: set[int] = set()
         self._commit = (-1, 0.0)
         self._last_error_s: float | None = None
+        self._durations_s = deque([0.0, 0.0], maxlen=2)
         self._errors_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
 
     @property
@@ -27,7 +29,9 @@ class StepTimes:
         if step == last_step:
             return
         error_s, predicted_s = None, self.predictions_s.get(step)
-        if predicted_s and 0 < last_step == step - 1 and step not in self._repaired_steps:
+        if is_timed := 0 < last_step == step - 1:
+            self._durations_s.append(now - last_at)
+        if is_timed and predicted_s and step not in self._repaired_steps:
             error_s = now - last_at - predicted_s
             if self._last_error_s is not None:
                 self._errors_s.append(min((error_s + self._last_error_s) / 2, predicted_s))
@@ -44,4 +48,5 @@ class StepTimes:
 
     def get_age_s(self, step: int, now: float) -> float:
         """Return the time since `step` began, without outages."""
-        return min(now - self._begun_at[step], MAX_AGE_RATIO * self.predictions_s[step])
+        usual_s = max(self.predictions_s[step], mean(self._durations_s))
+        return min(now - self._begun_at[step], MAX_AGE_RATIO * usual_s)
