@@ -125,6 +125,14 @@ A model that had written none of these changes ran each lost case again.
 
 | Loosening | Test now | Result when restored |
 |---|---|---|
-| A link's fall to 0.6 of its rate had to count within 6 s, and then within 180 s | test_degraded_links.py requires a new plan within three steps | **Fails:** seven steps take 35 s instead of 29. At 0.3, four take 61 s instead of 26 |
+| A link's fall to 0.6 of its rate had to count within 6 s, and then within 180 s | test_degraded_links.py requires a new plan within three steps | **Failed:** seven steps took 35 s instead of 29. At 0.3, four took 61 s instead of 26. Fixed: an earlier rate expires after 15 s of saturation |
 | A simulated pool got a throughput, since two cut links took over 200 s without one | test_overlapping_pool.py runs both kinds of pool | Passes, but only because the random draws have shifted |
-| The same | test_degraded_links.py cuts payloads before the first step | **Fails:** 96 s with one link and 103 s with two, against 9 and 15 s in a later step. The timeout kept the prediction for unmeasured cores |
+| The same | test_degraded_links.py cuts payloads before the first step | **Failed:** 96 s with one link and 103 s with two, against 9 and 15 s with a small pool. The timeout kept the prediction for unmeasured cores. Fixed |
+| A peer's spill files had to exceed 0.144 GB instead of 0.2, since their sampled peak varied from 0.20 to 0.32 | test_memory_budget.py has a model whose state alone is 0.216 GB | Passes |
+
+| Later change | Verdict |
+|---|---|
+| Muon's clipped steps may differ from PyTorch's by 20% instead of 6% | Accepted: [the rule changed](clipped-muon-steps.md), and is compared with PyTorch at 3% by itself. Unclipped steps keep 6% |
+| A link's fall to a tenth lowers its estimate after 18 s instead of 6 | Accepted: the latest rate still shows it after 6 s, and the tests of plans keep their limits |
+| All pools must compute within 1 s; a slower step 2 for 24 labs; a bit flip in every chunk during an evaluation | As strict: each establishes a state that the test had reached by chance |
+| A start on a full disk now waits for the last snapshot before the stop | As strict, for the same reason. Without that snapshot, all removable files are smaller than the log's copy |

@@ -331,6 +331,9 @@ def test_snapshot_gets_freed_space_before_gradients_take_it():
 def test_start_on_a_disk_that_refuses_every_write_frees_space():
     """A copy-on-write file system needs space even to write a file again."""
     simulation, (peer,) = train_mesh(1, 20, snapshot_interval_steps=4)
+    # Without that snapshot, all removable files together leave no room for a new log-copy.
+    run_until(simulation, lambda: list_names(peer, "verified-20-"))
+    run_until(simulation, lambda: not list_names(peer, "gradient-16"))
     peer.stop()
     full_bytes, write = peer.disk.used_bytes - get_bytes(peer, "gradient-") - 1000, peer.disk.write
 
