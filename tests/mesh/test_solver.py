@@ -189,10 +189,16 @@ def test_links_that_show_a_common_slowdown_at_different_times_count_as_equal():
     assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4)
 
 
-def test_unmeasured_links_have_the_rate_of_the_lan_so_a_fast_cpu_gets_few_more_chunks():
-    costs = [1e-9, 3e-9, 3e-9, 5e-9]
+def test_unmeasured_links_have_the_rate_of_the_lan_so_a_slower_cpu_loses_few_chunks():
+    costs = [3e-9, 3e-9, 3e-9, 5e-9]
     speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
     assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4, abs=0.05)
+
+
+def test_a_peer_that_merges_faster_than_the_median_gets_no_more_chunks():
+    costs = [7e-9, *[20e-9] * 7]
+    speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
+    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([1 / 8] * 8)
 
 
 @pytest.mark.parametrize(("window", "keeps_share"), [(1, False), (2, True)])

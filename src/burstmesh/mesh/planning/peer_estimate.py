@@ -52,6 +52,8 @@ def estimate_labs(
     )
     for name in (name for name, speed in speeds.items() if not speed.merge_s_per_byte):
         merge_costs[name] *= updates_s[name] / median_low(updates_s.values())
+    # A merge's wall time overstates its cost, so a low one is no reason to fill that peer's link.
+    min_merge_cost = median_low(merge_costs.values())
     traffic_costs = _estimate_traffic_costs(speeds)
     return {
         name: pools[name]._replace(
@@ -60,7 +62,7 @@ def estimate_labs(
             lan=_remove_noise(heartbeat.speed.lan_bytes_per_s or math.inf, median_lan),
             traffic_s_per_byte=traffic_costs[name],
             update_s=updates_s[name],
-            merge_s_per_byte=merge_costs[name],
+            merge_s_per_byte=max(min_merge_cost, merge_costs[name]),
             round_trip_s=max(MIN_DELAY_S, heartbeat.links.round_trip_s),
             relay_names=heartbeat.links.relay_names,
         )
