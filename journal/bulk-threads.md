@@ -1,5 +1,7 @@
 # Bulk data off the peer's event thread
 
+**Superseded in part:** the threads now call OpenSSL through `ctypes` ([gil-convoy.md](gil-convoy.md)).
+
 ## Problem
 
 At 355M the event thread needed 8.5 CPU-seconds a step, half of them for TLS, system calls and copies

@@ -34,10 +34,28 @@ Neither half suffices. As built, and at a lower load, 0.5 ms gave 129 and 87 ms,
 
 **The price** is a private pointer of CPython, which [bulk-threads.md](bulk-threads.md) had rejected. It is used only if the fields around it are the known ones.
 Otherwise, and with a statically linked OpenSSL, `ssl` does the work as before. It also handles every handshake and error.
-Records are decrypted into a scratch buffer, since a page fault in a spill file must not hold the GIL.
+A process with spill files releases the GIL where it touches a payload, since that may wait for the disk.
 
 **Wrong guesses.** That throttled aggregators were the main cause. That threads stacked on one core were: pinning gained little.
 That a shorter switch interval helps the event thread: at 0.1 ms its reports waited 2.7 s.
+
+## Sending
+
+With those changes and the ones below, a real pool's sum ended 0.8 to 2.3 s after its last attempt in seven of eight steps, and 6 s after it in the other.
+But its weights left at 35 MB/s and needed 5 s, with empty sockets. Each delta took two releases, and a thread got the GIL back about 400 times a second.
+So encrypting and sending a payload keep it too. The rig then also sent up to 130 MB/s, on eight cores of a quiet machine, with seven long and four short job threads. Three runs each:
+
+| Variant | MB/s out | MB/s in | A short job thread's calls a second |
+|---|---|---|---|
+| Payloads release the GIL | 52, 82, 53 | 88, 100, 96 | 240, 320, 270 |
+| **They keep it** | 121, 129, 124 | 97, 100, 97 | 200, 250, 180 |
+| Also a switch interval of 1 ms | 117, 47, 50 | 93, 46, 69 | 280, 240, 250 |
+| Also a slice of 0.1 ms for all but the long threads | 106, 128, 127 | 96, 99, 99 | 170, 230, 170 |
+| Also a core for each long thread | 131, 121, 71 | 101, 95, 71 | 230, 230, 200 |
+| Also three cores only for the other threads, each pinned | 128, 124, 136 | 98, 99, 105 | 270, 280, 380 |
+
+The job threads pay for it: at these rates the GIL is held for an estimated 85% of the time. The last row would take three of eight cores from Muon, and collide on a shared machine.
+**Not built:** a native loop that receives and decrypts, or encrypts and sends, in one release. It would free about 0.8 s of the GIL for each GB.
 
 ## Less work on the event thread
 
@@ -45,7 +63,7 @@ A real peer's event thread had 54% of the samples that held the GIL: 26% of thos
 
 | Change | By itself |
 |---|---|
-| The terms of totals stay in arrays, and totals leave in batches of 20 ms | Removes 100,000 objects a step |
+| The terms of totals stay in arrays, and totals leave in batches of 20 ms | Removes 100,000 objects a step. `Auditor.handle_total` fell from 14% to 6% of a real event thread's samples |
 | An attempt hears of acknowledged chunks in four batches | Those updates were 9,226 of 15,610 desired states in four simulated steps of 15 hosts |
 
 ## The order on the peer's link

@@ -57,6 +57,7 @@ The last three have no measurement of their own on real hosts.
 ## Open
 
 A doubt in the newer step also holds the older one's sums. A finished attempt on a throttled worker is not moved while it sends.
-The older step's sums have no priority over the newer one's on the pool's links. Two lost totals in one step still make a simulated step last up to 37 s.
+The older step's sums have priority only on [the peer's link](gil-convoy.md#the-order-on-the-peers-link). Two lost totals in one step still make a simulated step last up to 37 s.
 A lost total's retries get one thread each if they are the step's typical attempts. Comparing them only with first attempts gained nothing: seven steps took
-119, 123 and 118 s against 123, 122 and 102 s.
+119, 123 and 118 s against 123, 122 and 102 s. With two aggregators killed after the last attempt, it changed no simulated time either. On real hosts, 16 such retries took 4.2 to 5.8 s,
+up to four of them on one host.
