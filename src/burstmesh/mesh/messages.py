@@ -75,6 +75,10 @@ class HoldSet(msgspec.Struct, frozen=True, array_like=True):
     open_ids: frozenset[HoldId] = frozenset()
     released_ids: frozenset[HoldId] = frozenset()
 
+    def __repr__(self) -> str:
+        """The ids are sorted, so that a simulator's trace does not depend on PYTHONHASHSEED."""
+        return f"HoldSet({sorted(self.open_ids)}, released_ids={sorted(self.released_ids)})"
+
 
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""
