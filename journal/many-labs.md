@@ -46,8 +46,30 @@ copying the ring. The run on three cores was not repeated. On eleven shared core
 | Later steps, s | 2.4, 2.2, 2.1 | 2.4, 2.5, 2.1 |
 | The gap when 500 stop, s | 10.1, 10.6, 8.3 | 6.3, 9.6, 7.1 |
 
-The target of three steps is missed in two runs of three. A report interval of 1 s and the minimum timeout of 2 s precede any retry; the rest of the
-gap was not profiled. In a start, `UsageMeter.sample_cores` passes over all workers for each new one.
+That missed the target of three steps in two runs of three. The step's timeline showed why: the stopped workers were found in up to three rounds of 3 s.
+
+- An idle worker owes no report. So the stopped idle ones looked like the best spares and reducers, and were silent only 3 s after getting a role.
+- Each of the first retries was split into three parts, as if no other were about to move. 600 to 890 parts used up the live spares.
+- A retry waited 1 s for a checkpoint on a stopped holder.
+
+Now the silence of an eighth of the workers, on 16 hosts or more, is an *outage*. Every worker that has not been heard since then counts as silent until it answers
+a probe. Roles move after half the timeout, retries leave spares for each other, and they ignore silent holders. Smaller pools behave as before, since
+a few late hosts are usual there, and moving their roles loses totals.
+
+| 128 simulated workers, reports every second, stopped at 10%, 50% and 90% of a step | Gap, s |
+|---|---|
+| Before | 3.4, 4.4, 3.3 |
+| Probes, half the timeout and fewer parts, not timed apart | 3.3, 3.3, 3.1 |
+| Also no silent holders | 2.4, 2.3, 2.3 |
+
+| 1,000 workers on 32 quiet cores, alternating, without the reference | Before | After |
+|---|---|---|
+| Step, s | 2.7, 2.1, 2.5 | 2.7, 2.2, 2.3 |
+| The gap, s | 7.2, 7.5, 9.1 | 5.4, 5.7, 5.5 |
+| In steps | 2.7, 3.6, 3.7 | 2.0, 2.5, 2.4 |
+
+**Wrong guess:** that the allowance for a delay of most hosts' reports hid the outage. Counting idle hosts against it gave 3.9, 4.0 and 3.4 steps instead of
+4.1, 3.5 and 3.9, and was dropped. A profile of the simulated peer had no single hot spot. Reconciliations still come about 1.5 s apart at this size.
 
 ## Wrong guesses and rejected options
 

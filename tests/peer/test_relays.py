@@ -54,6 +54,33 @@ def test_killed_member_relay_fails_over_and_a_firewalled_lab_joins(deployment):
     deployment.check_reference()
 
 
+def test_links_leave_a_removed_relay_and_move_to_an_added_one(deployment):
+    addresses = {name: reserve_address() for name in ("r0", "r1", "r2")}
+    deployment.run_init(
+        *(f"--peer={n}={addresses[n]}" for n in ("r0", "r1")), "--peer=a", "--peer=b"
+    )
+    r0, r1 = (deployment.start_peer(name, worker_count=0) for name in ("r0", "r1"))
+    a, b = map(deployment.start_peer, "ab")
+    wait_until(lambda: get_relays(a) == {"b": "r1"})
+    wait_for_progress(a, b, r0, r1)
+    for peer in (a, b, r0):
+        run_cli("members", "remove", peer.directory, "r1")
+    wait_until(lambda: get_relays(a) == {"b": "r0"})
+    wait_for_progress(a, b, r0)
+
+    founders_path = a.directory / "founders.toml"
+    deployment.run_init(f"--peer=r2={addresses['r2']}", "--founders", founders_path)
+    r2 = deployment.start_peer("r2", worker_count=0)
+    options = ["--certificate", r2.directory / "certificate.pem", "--address", addresses["r2"]]
+    for peer in (a, b):
+        run_cli("members", "add", peer.directory, "r2", *options)
+    wait_until(lambda: get_relays(a) == {"b": "r2"})
+    wait_for_progress(a, b, r0, r2)
+    kill_peer(r0)
+    wait_for_progress(a, b, r2)
+    deployment.check_reference()
+
+
 def test_standalone_relays_fail_over_and_follow_changes_of_members(deployment):
     addresses = {"east": reserve_address(), "west": reserve_address()}
     options = [f"--relay={name}={address}" for name, address in addresses.items()]

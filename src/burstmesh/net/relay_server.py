@@ -181,6 +181,7 @@ class RelayServer:
     async def _forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
         """Read only after the previous data is sent, so that a slow receiver slows its sender."""
         loop = asyncio.get_running_loop()
+        sockets.avoid_bbr(destination)
         while True:
             async with asyncio.timeout(SILENCE_TIMEOUT_FACTOR * self._timeout_s):
                 data = await loop.sock_recv(source, BUFFER_BYTES)

@@ -81,6 +81,8 @@ class Transport:
         """Verifies the holders of invitations, whose connections go only to `on_guest`."""
         self.on_guest: Callable[[bytes, TlsConnection], bool] = lambda der, connection: False
         """Returns whether it has taken ownership of the connection."""
+        self.avoids_bbr = False
+        """Applies `WireProtocol.avoids_bbr` to all streams of later links to members."""
         self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
@@ -502,6 +504,9 @@ class Transport:
         if link.remote.role == "member" and not link.is_standby:
             for standby in [k for k in self._list_parallel_links(link) if k.is_standby]:
                 standby.close()
+        if link.remote.role == "member" and self.avoids_bbr:
+            for stream in link.streams.values():
+                sockets.avoid_bbr(stream.connection.socket)
         link.open(timeout_s)
 
     def _activate_standby(self, closed_link: SocketLink) -> None:
