@@ -20,7 +20,7 @@ Only the chosen ones were built.
 
 ## Result
 
-`benchmarks/firewalled.py --no-faults --closed-ports 2`: 15 founders joined with tokens, 12 of them from behind NAT. A 17th lab behind NAT joined
+`benchmarks/firewalled.py --kill --stop --closed-ports 2`: 15 founders joined with tokens, 12 of them from behind NAT. A 17th lab behind NAT joined
 in mid-run through an inviter behind NAT, and became a member with the 9th approval. All 17 logs, of 31 to 33 steps, equalled the reference.
 
 Following the docs as a new user found that `credential` and `members list` named only a missing file in a waiting founder's directory.

@@ -83,6 +83,41 @@ no gain from it. The commit "Expire a dead lab's hold without a second timeout" 
 Early expiry is back, since holds.md found that reason. One run at commit 1bbc5cd2, on 8 shared cores with steps of 1.3 to 1.7 s, then lost 2.1, 4.1, 1.2 and 3.1 steps.
 The links alone took 1.4 to 2.6 s to return. In the second kill the hold expired at once, but three chunks on one direct link then took 2 s more, for an unknown reason.
 
+### Standby links, named holds and CUBIC
+
+The merged timelines of all labs showed three causes.
+
+| Cause | Change | Rejected |
+|---|---|---|
+| A new circuit takes about ten round trips through a saturated link. Meanwhile three members campaigned at once | Each link has an open standby through a second relay, which both ends activate without a round trip | An immediate redial saves only a tick. Circuits without the members' handshake save six round trips of ten, and need their own keepalives |
+| A hold's owner was learned only at ticks, and these holds last 0.1 s. So a dead lab's hold waited 3 s, by when the gradient was complete, and the whole step was computed again | A hold's id has its owner's name | Sampling each heartbeat: a killed lab's last one may never leave its queue |
+| Single flows delivered one chunk in 0.5 s, also steps after the kill. `ss` showed BBR with least round trips of 0.03 ms and windows down to 4 segments, on links with a standing queue | A mesh that needs relays selects CUBIC, as [pools do](pool-congestion.md) | CUBIC in every mesh: long, lossy paths are faster with BBR |
+
+Each row below is 12 kills, three of each relay, in separate meshes on 8 cores of a quiet machine. The rows did not alternate. The first two changes were not timed apart,
+and the runs of the older code on that machine ended at a timeout that was too short.
+
+| | Lost steps | Beyond the later steps' time | Longest step, s | Earlier steps, s |
+|---|---|---|---|---|
+| Standbys and named holds | -0.1, 0.1, 0.2, 0.4, 1.1, 1.7, 1.7, 1.8, 2.5, 2.7, 3.1, 4.6 | Up to 3.6 | 7.4 | 1.1 to 1.6, mean 1.36 |
+| Also CUBIC | 0.1, 0.5, 1.0, 1.0, 1.1, 1.2, 1.3, 1.4, 1.5, 1.5, 1.8, 2.2 | Up to 1.2 | 3.7 | 1.2 to 1.7, mean 1.41 |
+
+Seven kills with CUBIC on busy cores lost at most 2.0 steps. The one miss, 2.2, has 1.7 steps of the three relays' lower rate.
+
+**Wrong guess:** that the links' return was the whole cost. With standbys alone the worst kill was as bad as before. These links have no delay, which is BBR's
+worst case; CUBIC's effect on relays across a real distance was not measured. A lab without the right to select CUBIC gets Reno only on short paths.
+
+## A relay that knows only the inviter
+
+`init --invite` writes a relay's directory before the other founders have keys. If the inviter was down at its first start, it admitted nobody.
+The inviter now signs the founders' keys, and any founder delivers that list as a guest with a public secret.
+
+| Rejected | Why |
+|---|---|
+| The founding waits for every relay | One dead relay would block it |
+| A secret for all founders, without a signature | A removed founder could give a new relay a false list |
+
+Runs that were founded earlier have no signature, so there a member's `members.toml` must still be copied.
+
 ## Members that relay as the only owners
 
 An owner behind a relay costs that relay's link twice what owning the chunk would. With 4 relays among 16 labs, each should move 5.5 gradients in each

@@ -67,7 +67,9 @@ class StandaloneRelay:
             logger.info("the relay listens on port %d", port)
             if len(members := self._member_list.members) == 1:
                 logger.info(
-                    "the relay admits only %s until it learns the founders", members[0].name
+                    "the relay admits only %s until a founder reports the others; if none does, "
+                    "copy a member's %s to %s, and start the relay again",
+                    *(members[0].name, MEMBERS_FILE_NAME, self._members_path.parent),
                 )
                 serve_founders(self._server, members[0], self._handle_founders)
             await runtime.wait_for_failure()
