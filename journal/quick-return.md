@@ -43,7 +43,7 @@ alternating, on 8 cores at a load of about 60:
 | Generate 2^18 values at once instead of 2^14. Four threads had been slower than one: 1.8 s against 0.8 for 134M values, and now 0.3 | 8.4 s to 2.4 |
 | `MADV_POPULATE_WRITE` on 8 threads instead of `posix_fallocate` and later page faults | 1.2 s to 0.34 for each 1.4 GB |
 
-**The wrong guess** was that `posix_fallocate` took a fresh peer's 7 s in the kernel. Here it took 0.9 s, and the threads that handed over the GIL took the rest.
+I expected `posix_fallocate` to dominate, but here it took 0.9 s. On the real labs' machines a fresh peer did spend about 3 s for each GB on one core in the kernel; the threads' gain there is unmeasured.
 A kill during the update still costs a replay. An undo copy of each chunk would avoid that, but adds 3 GB of writes to every step, so it is not built.
 
 ## The workers
