@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import math
 import shutil
 import signal
 import subprocess
@@ -23,6 +24,7 @@ from burstmesh.launch.cgroups import Cgroup
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.model.engines import get_layout
 from burstmesh.monitoring.step_metrics import read_step_metrics
+from burstmesh.monitoring.timeline import read_timeline
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.planning.roofline import count_forward_flops
 from burstmesh.storage.reader import read_steps
@@ -125,6 +127,15 @@ def train_through_kill(
     return figures | {"fetched_snapshot": "fetching the snapshot" in victim.read_output()}
 
 
+def measure_overlaps(directory: Path, last_step: int) -> list[float]:
+    """Return for how long the pool had each step from 2 on before the previous one's commit."""
+    start_times, commit_times = {}, {}
+    for step in range(1, last_step + 1):
+        times = {event.name: event.unix_time for event in reversed(read_timeline(directory, step))}
+        start_times[step], commit_times[step] = times.get("step_start", math.inf), times["commit"]
+    return [max(0, commit_times[step - 1] - start_times[step]) for step in range(2, last_step + 1)]
+
+
 def summarize_work(run: RunConfig, mesh: LocalMesh) -> Figures:
     metrics = read_step_metrics(mesh.peers[0].directory)
     works = [work for step in metrics for work in step.labs.values()]
@@ -133,6 +144,7 @@ def summarize_work(run: RunConfig, mesh: LocalMesh) -> Figures:
     transfer_s = sum(work.transfer_core_seconds for work in works)
     events = [event for peer in mesh.peers for event in read_events(peer.directory / "pilot.jsonl")]
     return {
+        "overlap_s": measure_overlaps(mesh.peers[0].directory, len(metrics)),
         "step_s": [step.duration_s for step in metrics],
         "optimizer_s": [step.phase_seconds["optimizer"] for step in metrics],
         "compute_gflops_per_core": divide_figures(gflop, useful_s or None),
@@ -178,7 +190,11 @@ def measure_model(arguments: argparse.Namespace, model: str, limit: str) -> Figu
 
         with LocalMesh(run, directory / "mesh", settings) as mesh, contextlib.ExitStack() as pilots:
             for peer in mesh.peers:
-                start_pilot(arguments, peer, parent.create_child(f"host-{peer.name}"), pilots)
+                host = parent.create_child(f"host-{peer.name}")
+                if arguments.host_memory:
+                    host.set_memory_cap(parse_size(arguments.host_memory))
+                for _ in range(arguments.pilots):
+                    start_pilot(arguments, peer, host, pilots)
             figures = train_through_kill(arguments, mesh, sample_memory)
         figures |= meter.take_figures() | summarize_work(run, mesh)
         print(f"{model} mesh: {figures}", flush=True)
@@ -224,7 +240,9 @@ if __name__ == "__main__":
     add = parser.add_argument
     add("--parts", nargs="+", default=["355m=12GB", "1.3b=16GB"], metavar="MODEL=PEER_MEMORY")
     add("--peers", type=int, default=3)
-    add("--workers", type=int, default=4, help="on each peer's one host")
+    add("--pilots", type=int, default=1, help="in the cgroup of each peer's one host")
+    add("--workers", type=int, default=4, help="of each pilot")
+    add("--host-memory", help="the limit of each host's cgroup")
     add("--worker-memory", default="2GB")
     add("--sequences", type=int, default=12)
     add("--kill-step", type=int, default=2, help="the last peer is killed after this step")
