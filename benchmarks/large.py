@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 
 from benchmarks.harness import accounting
@@ -128,12 +129,13 @@ def train_through_kill(
 
 
 def measure_overlaps(directory: Path, last_step: int) -> list[float]:
-    """Return for how long the pool had each step from 2 on before the previous one's commit."""
-    start_times, commit_times = {}, {}
-    for step in range(1, last_step + 1):
-        times = {event.name: event.unix_time for event in reversed(read_timeline(directory, step))}
-        start_times[step], commit_times[step] = times.get("step_start", math.inf), times["commit"]
-    return [max(0, commit_times[step - 1] - start_times[step]) for step in range(2, last_step + 1)]
+    """Return how long each step from 2 on began before the previous gradient was complete."""
+    timelines = (read_timeline(directory, step) for step in range(1, last_step + 1))
+    first_times = [{event.name: event.unix_time for event in events[::-1]} for events in timelines]
+    return [
+        max(0, times.get("gradient_complete", 0) - later_times.get("step_start", math.inf))
+        for times, later_times in pairwise(first_times)
+    ]
 
 
 def summarize_work(run: RunConfig, mesh: LocalMesh) -> Figures:
