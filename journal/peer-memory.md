@@ -50,6 +50,28 @@ A snapshot's download and load were run with spill files only at 12M parameters.
 | One host with four workers and weight caches, 8 sequences, steps 1 and 2 | 83 | 85 | 1.02 |
 | Lone workers, in the runs of three peers above | 75 | 55 | 0.72 |
 
+### Overlapping steps at 1.3B
+
+`large --parts 1.3b=16GB --workers 1 --sequences 3 --steps 5 --kill-step 2`, int8, one run, on 2 to 8 cores at a load of 50 to 340. One peer's disk was ext4 in memory.
+It was ended after step 4 for lack of CPU time, so the figures come from the logs and `/proc`, and the step times of 5 to 15 minutes mean nothing.
+
+| | |
+|---|---|
+| Step 4 began before step 3's gradient was complete, on the two surviving peers | 196 and 32 s. Step 5: 450 and 69 s |
+| Memory kills of peers and workers | None |
+| Peak resident memory | 14.3, 14.3 and 14.6 GB |
+| One peer's spill files, in three samples; its disk at most | Up to 14.8 GB; 22.4 GB |
+| The killed peer | Replayed two steps in about 650 CPU-seconds, fetched two, and had the others' checksum of step 4 |
+| Muon's directions | About 400 CPU-seconds a peer and step, against 100 for a shard |
+
+A catch-up from a snapshot was not run at this size: each peer would need 16 GB more disk for each snapshot.
+In step 1, the first peer whose pool was ready got all three shards, and the other labs were idle for 10 minutes.
+
+| At 77M parameters, one run each | Result |
+|---|---|
+| Three peers in cgroups of the smallest accepted budget, 652 MiB; one is killed and wiped after step 5 | It fetched snapshot 4 and five gradients. No peer was killed for memory, and all had one checksum of step 9. The reference was not finished |
+| Two pilots of two workers in one cgroup that one pilot's plan fills: 2,520 MiB, and 1,660 MiB with striped caches | Peaks of 1,690 and 1,277 MiB, and no kill. Each pilot still counts the whole limit, so a model that fills its caps can exceed it |
+
 ## Wrong guesses
 
 - **cgroup v1 would kill a process that dirties mapped pages quickly.** It never did, so nothing forces write-back. Version 2 and slow disks are untested.
