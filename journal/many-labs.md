@@ -31,6 +31,8 @@ Receipts already went only to their sender and the leader. The causes were other
 
 The changes within a row were not timed apart. [The results](../docs/benchmarks.md#scale) are of the last row.
 
+A later run with the delay, on three cores, had 61 ms a peer and step at 16 peers and 154 ms at 64, and a gap of 6.0 s after the leader's death.
+
 **An idle peer is not nearly free.** It takes 3% of a core at 16 peers, instead of 6%. It takes the same at 64, but only with longer ticks;
 64 peers with spare cores were not measured. The monitor's samples and the links' keepalives do not follow the ticks.
 

@@ -102,6 +102,7 @@ and the runs of the older code on that machine ended at a timeout that was too s
 | Also CUBIC | 0.1, 0.5, 1.0, 1.0, 1.1, 1.2, 1.3, 1.4, 1.5, 1.5, 1.8, 2.2 | Up to 1.2 | 3.7 | 1.2 to 1.7, mean 1.41 |
 
 Seven kills with CUBIC on busy cores lost at most 2.0 steps. The one miss, 2.2, has 1.7 steps of the three relays' lower rate.
+In a complete run on three saturated cores, a stopped relay cost 3.9 steps of 1.7 s, which was not examined. A 17th lab joined, and all logs equalled the reference.
 
 **Wrong guess:** that the links' return was the whole cost. With standbys alone the worst kill was as bad as before. These links have no delay, which is BBR's
 worst case; CUBIC's effect on relays across a real distance was not measured. A lab without the right to select CUBIC gets Reno only on short paths.
