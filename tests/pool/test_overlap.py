@@ -4,6 +4,7 @@ import pytest
 
 from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
+from burstmesh.transfer.checkpoint_store import CheckpointStore
 from tests.pool.test_links import LINK_MEGABITS_PER_S, slow_down_link
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
@@ -67,6 +68,20 @@ def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(worker_count):
     assert simulated.finish_step(step=older) < 1.25 * SHARD_S
     simulated.finish_step(step=newer)
     assert simulated.counters["preemption"] == (worker_count == CORE_COUNT)
+
+
+def test_a_retry_whose_checkpoint_is_gone_gets_threads(monkeypatch):
+    hosts = PROFILES["remote"] | {"workers_per_machine": 10, "core_count": 8}
+    settings = {"workers": 20, "get_bits": lambda _: 5.0, "plan": {"max_threads": 8}}
+    simulated = create_warm_pool(16, profile=hosts, **settings)
+    older, newer = simulated.start_step(), simulated.start_step(keeps_previous=True)
+    simulated.advance_time(0.92 * SHARD_S)
+    monkeypatch.setattr(CheckpointStore, "_select_keys", lambda *_: [])
+    worker, attempt = next(iter(simulated.pool.steps[0].scheduler.running.items()))
+    assert attempt.task.checkpoint_stage
+    simulated.get_worker(worker).stop("killed")
+    assert simulated.finish_step(step=older) < 1.25 * SHARD_S
+    simulated.finish_step(step=newer)
 
 
 def test_one_worker_finishes_the_older_step_while_its_buffers_are_full_of_the_newer(monkeypatch):

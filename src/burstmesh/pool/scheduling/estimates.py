@@ -37,6 +37,7 @@ _NOISE_FACTOR = 2.0
 _SLOW_FACTOR = 3.0
 """A worker with less than the typical share over this factor serves no other worker."""
 _MIN_MEASURED_FRACTION = 0.1
+_WORK_ERROR_FACTOR = 1.5
 _FORWARD_FRACTION = 1 / 3
 _MIN_COMMON_HOSTS = 6
 _MAX_COMMON_TIMEOUTS = 4
@@ -315,6 +316,8 @@ class Estimator:
 
     def handle_progress(self, attempt: Attempt) -> None:
         self._works.pop(attempt.worker.cpu_set, None)
+        if attempt.checkpoint_sources and not attempt.worker.is_lone:
+            self._correct_work(attempt)
         is_whole = not attempt.checkpoint_sources and attempt.chunks & 1
         if is_whole and attempt.fraction >= _MIN_MEASURED_FRACTION:
             cost_s = max(1e-6, attempt.cost_s / (attempt.fraction * attempt.work))
@@ -325,6 +328,14 @@ class Estimator:
             self._cost_samples[attempt.worker.cpu_set][attempt.role_id] = cost_s
             if attempt.state == "finished":
                 self._durations.append(self._context.get_time() - attempt.started_at)
+
+    def _correct_work(self, retry: Attempt) -> None:
+        """Its holder may have dropped the checkpoint, which shows only in its progress."""
+        shard_cost_s = self._set_costs.get(retry.worker.cpu_set)
+        if shard_cost_s and retry.fraction >= _MIN_MEASURED_FRACTION / 2:
+            work = min(retry.cost_s / (retry.fraction * shard_cost_s), len(retry.task.indices))
+            if work > _WORK_ERROR_FACTOR * retry.work:
+                retry.work = work
 
     def get_silence_s(self, worker: Worker) -> float:
         """Return the time by which the worker's next report is overdue."""
