@@ -44,6 +44,15 @@ and its peer was starved of CPU time during the optimizer. The first three chang
 
 The last three have no measurement of their own on real hosts.
 
+## Tails on four real labs with AVX2
+
+Attempts took 27 CPU-seconds. A pool's sum followed its last attempt within 2 s in most steps, but that attempt ended 2 to 22 s after the median one.
+
+| Cause | Change | By itself |
+|---|---|---|
+| About 6 of 150 late retries had no usable checkpoint. They were estimated as nearly done, kept one thread, and took 0.7 of a shard's time | A retry's progress corrects its estimate | Simulated: the step takes 1.15 shard times instead of 1.40. That the checkpoint was missing is an inference from their CPU times |
+| One host is a third slower than in the previous step, so all its attempts end 10 to 15 s late while the others idle. With two open steps, the next one fills them | None | A move's transfer counts as a quarter of a shard, here 6.5 s for about 2. With 2.5 s, one of nine attempts moved in a simulation, and the step took 40 s either way, against 31 without the slow host |
+
 ## Bugs
 
 - A later step with fewer shards than free cores got empty tasks, which crashed the peer.
