@@ -21,6 +21,7 @@ from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import StoredRun
 from burstmesh.storage.votes import VoteFile
 from tests.peer.test_approvals import approve_rate, create_mesh
+from tests.peer.test_stored_member_histories import STEP_12_CHECKSUMS
 from tests.storage.test_store import flip_byte
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers
@@ -158,6 +159,15 @@ def test_empty_copy_does_not_stay_open(tmp_path):
     _peer = OpenedPeer(directory, PeerOptions())
     assert (path := directory / "data/log-copy").exists()
     assert str(path) not in map(os.path.realpath, Path("/proc/self/fd").iterdir())
+
+
+def test_member_that_commit_123f9b9_left_alone_trains_without_the_record_of_that_removal(tmp_path):
+    (peer,) = extract_histories(tmp_path)["shrunk"]
+    corrupt_record(peer.directory, 4, names=["log"])
+    assert list_defects(peer.directory)
+    with run_peers([peer], until_step=12):
+        pass
+    assert StoredRun(peer.directory).store.log.head.checksum.hex() == STEP_12_CHECKSUMS["shrunk"]
 
 
 def test_steps_that_commit_123f9b9_discarded_stay_committed(tmp_path):
