@@ -29,7 +29,7 @@ The floor of 1/32 bounds the noise of step 2 if step 1's gradient is abnormally 
 | **The direction limits the matrix's gradient to its usual clipped norm** | The stored momentum keeps the exact factor, so an estimate affects one direction only |
 
 Only the choices in bold were built. A run that never clips keeps its checksums.
-With every step clipped, six steps of a small GPT-2 differ from PyTorch's by about a tenth of the update. Their loss does not.
+With every step clipped, six steps of a small GPT-2 moved its first attention matrix by a tenth of the update away from PyTorch's.
 
 ## Loss and bits
 
@@ -84,6 +84,33 @@ The second commit also has the changes below, for real peers, where each GIL han
 | Sums are copied without the GIL, or coded in place | Those copies had 9% of a real peer's GIL samples |
 | Only idle direction threads are woken. Four delta threads instead of eight | Up to 1,000 fewer jobs a step |
 | The newest directions come first | A backlog holds the last stages, whose weights the pool needs last |
+
+### On real peers
+
+I expected that to suffice. But four real peers still took 1.3 to 12 s from the gradient to the last delta, and 1.7 to 15 s to the record. The slower ones' pass threads used 17 to 20% of a core,
+with four cores idle. That suggests about 2 ms for each wait for the GIL, beside the event thread and two TLS threads.
+
+| Option | Finding |
+|---|---|
+| More threads | They would hide the waits, but not lower their number, which also slows the network threads |
+| The evaluation in its own process | It would have to share the gradient's chunks and the versions |
+| **Batches of kernel calls, with a native BLAKE3** | Most waits were for hashes, and the library has no call for several. Ours has 3.1 to 3.4 GB/s on AVX2, against its 3.2 to 4.1 |
+
+| Waits for the GIL | Before | With batches |
+|---|---|---|
+| A chunk's preview, input check and delta | 3, 6, 3 | 1, 1, 2 |
+| A direction | About 45 | 4 |
+| The checks of a version and of the stored gradient | 680, 776 | 1, 1 |
+
+Storing a gradient chunk still waits seven times.
+
+The benchmark's second step on 10 cores, with a gather of 10 s. Commits 4363da88 and 8596e1d3 alternated. Each competing thread runs Python and releases the GIL every 0.1 ms,
+which is harsher than a real peer. With exactly one of them, neither commit finished a step in 90 s.
+
+| Competing threads | To the last weights, s: before | With batches | To the record, s: before | With batches |
+|---|---|---|---|---|
+| None | 1.7, 1.3, 1.0 | 0.9, 0.9, 0.8 | 2.2, 1.9, 1.5 | 1.5, 1.5, 1.6 |
+| Three | 5.8, 5.4, 6.5 | 3.6, 3.4, 3.1 | 21.5, 20.2, 19.8 | 10.4, 7.0, 7.4 |
 
 ## Owners computing the directions
 

@@ -50,6 +50,18 @@ next thing to try. Both Muon arms tie at two rates, and have no third one. AdamW
 
 A quadratic model had suggested that more momentum widens the delay's stable range. For AdamW that guess was wrong.
 
+### The resolution again
+
+With the rules of [clipped-muon-steps.md](clipped-muon-steps.md). A cell has the loss of each seed.
+
+| Pipelined | Resolution 16 | 8 | 4 |
+|---|---|---|---|
+| 0.24M, 2,000 steps of 16 sequences | 3.763, 3.761, 3.756 | 3.772, 3.772, 3.766 | 3.779, 3.770, 3.765 |
+| 0.24M, 500 steps of 128 | 3.710, 3.699 | 3.697, 3.699 | 3.707, 3.721 |
+| 2.2M, 500 steps of 32, int8 | 3.256 | 3.263 | 3.233 |
+
+The first row gives 4% and 4.5% more tokens. In the short runs, the differences have both signs. Resolution 4 saves 22% of a peer's bytes, so it pays wherever those set the pace.
+
 ## Choices
 
 - **The correction** stays the last update, once, for both optimizers. It removes most of AdamW's loss, so that pair is not refused.
