@@ -112,6 +112,9 @@ which is harsher than a real peer. With exactly one of them, neither commit fini
 | None | 1.7, 1.3, 1.0 | 0.9, 0.9, 0.8 | 2.2, 1.9, 1.5 | 1.5, 1.5, 1.6 |
 | Three | 5.8, 5.4, 6.5 | 3.6, 3.4, 3.1 | 21.5, 20.2, 19.8 | 10.4, 7.0, 7.4 |
 
+One real run has the batches, at 1819737c, but on AVX2 machines, where the directions cost three times as much. Three peers took 1.6 to 8 s from the gradient to the last delta,
+and 0.5 to 1 s more to the record. The fourth took 7.5 to 13.5 s, and 1.2 to 4.3 s more. I did not find out why.
+
 ## Owners computing the directions
 
 The same benchmark on four AVX2 cores took 56 to 58 CPU-seconds a step with 24 blocks, 30 to 33 with 12, and 18 to 19 with 6. So a block costs 2.15, of which about 0.2 are
