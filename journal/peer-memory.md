@@ -58,6 +58,7 @@ It was ended after step 4 for lack of CPU time, so the figures come from the log
 | | |
 |---|---|
 | Step 4 began before step 3's gradient was complete, on the two surviving peers | 196 and 32 s. Step 5: 450 and 69 s |
+| `reference` in 16 GB | Equal in steps 1 to 3. It was stopped during step 4 |
 | Memory kills of peers and workers | None |
 | Peak resident memory | 14.3, 14.3 and 14.6 GB |
 | One peer's spill files, in three samples; its disk at most | Up to 14.8 GB; 22.4 GB |
