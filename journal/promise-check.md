@@ -1,0 +1,91 @@
+# The check of the promises, with two open steps, relays, masks and Muon
+
+A model that had written none of the product listed its promises from the brief and the manual, and checked them on real processes.
+
+## The problem
+
+[The earlier independent check](independent-check.md) trains GPT-2 with AdamW, one open step, an address for every member and no mask.
+So it reached none of the four new features. No run of it had lasted an hour, and only planted bugs had shown that its checker can fail.
+
+| Option | For | Against |
+|---|---|---|
+| **Two more workloads in `tests/audit/`** | One driver and one checker. It needs no privilege, and its scenarios apply unchanged | Its proxies stall TCP streams, and neither delay nor drop packets |
+| A second driver with network namespaces, outside the repository | Packet loss, several hosts in a pool, flipped bits | 1,300 lines that repeat most faults. It needs root, and has neither relays nor masks. It served for the further runs below |
+| `tests/soak/leaks.py` with the new features | It measures growth | It imports the product, kills only workers, and runs no reference |
+
+```sh
+python -m tests.audit DIR --workload pipelined --seconds 420 --seed 21
+python -m tests.audit DIR --workload soak --seconds 3720 --seed 11
+```
+
+Five peers train a small Llama with Muon, `gradient_delay = 1`, int8, a z-loss, masked documents and masked chats, 13 shards a step. Three have
+no address. The other two and a `burstmesh relay` forward for them. One pool is relayed, and one is a pilot with two aggregators. Workers are capped at 160 MiB.
+The record has every line that a process prints, every command's result, and each peer's `status` twice a second.
+
+## Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| Brief | Peers at step k have one checksum | Every checksum in any output, `status` or `log` against every other |
+| Brief | Each shard counts once, and the result equals a single machine's | Those checksums, the losses and whole logs against `reference`; `verify --recompute` |
+| Brief | A committed step is on a majority's disks, and is never lost | All peers are killed, two disks are damaged, and all restart without workers. Every reported step is in a final log. A peer with an intact disk starts after the last step that it printed |
+| Brief | No step is partly applied | Exports of running peers equal the reference's, byte for byte |
+| Brief | A minority commits nothing | Splits of 2/3 and 2/2/1. The stalled peers learn at most one more step, although two are open |
+| Brief | A majority goes on, and reassigns shards | Steps commit during splits, one-way cuts, and a pause and a cut of 75 s |
+| Brief | No worker exceeds its cap | `VmHWM` every 2 s, and the pools' counts of memory kills. Splitting is in the further runs |
+| guarantees.md | Two bad disks of five are tolerated. A restored peer is not current before it has caught up | Wiped, restored, truncated and corrupt disks, also under a running peer, with a kill during the catch-up |
+| guarantees.md | A full disk stops votes until it takes writes | `RLIMIT_FSIZE` |
+| guarantees.md | Only a faulty machine is excluded | No verdict in any log or `status` |
+| guarantees.md | Messages may be lost or altered | Inverted bits, resets, throttled links, random bytes, and single connections that fall silent for good |
+| firewalls.md | One running relay connects all members | Two of the three relays are killed or cut off, and eight steps must commit |
+| firewalls.md | Without a relay the run stalls | The three members without an address are a majority, and must commit nothing |
+| firewalls.md | A relay follows changes of members | A removal, an addition and a new key, each with a restart of another member |
+| numerics.md | The config decides a step's weight version, and timing never does | Amendments turn the delay off and on within a few steps, and change the precision, batch and data position, during faults |
+| operations.md | A majority's list commits | The reference uses the driver's list, and not the log's |
+| monitoring.md | A stall names its cause, and ends with it | `no majority` and 503. After each scenario, all five are healthy and two steps further within 60 s |
+| commands.md, workers.md | Signals end a process cleanly, and its workers with it | Exit statuses, tracebacks and surviving descendants |
+| formats.md | Disk use is bounded, except for a record a step | Counts of gradient files, and the soak's samples |
+| models.md, configuration.md | The masks, the z-loss, Muon and the delay compute what the manual says | A separate comparison with PyTorch, below |
+
+Not checked: power loss, clock jumps, upgrades, `join`, HTTP proxies, credentials and the other statements on security, remote corpora,
+custom models, the `command` and `lambda` launchers, a peer's memory budget, and any model above 30M parameters.
+
+## The checker can fail
+
+After a run without a violation, the driver changes the record in up to twelve ways, one at a time: a checksum, the reference's loss, a step that no log has,
+a lost step, an export, a stale peer, a minority's commit, a worker's peak, an exclusion, an amendment, a feature's count, and a leak of descriptors.
+It fails unless the checker names that promise each time. Every run below rejected all the changes that applied to it.
+
+## Runs
+
+RUNS
+
+## Finding
+
+**A task without targets cleared a suspect host.** With a loss mask, a shard that holds only a prompt has a loss and a gradient of zero on any machine.
+Its audit counted as a confirmation, so a host with a wrong constant in its loss kernel then committed a loss of 5.6508 for 5.5907. It repeated 2 of 2 times, and not with short
+prompts. It came from reading the audits with masks in mind; no random fault found anything. [Commit 813e3d04](bugs/task-without-targets-clears-suspect.md) fixes it, and the same script then passes.
+
+## Further runs
+
+`reference` shares the data and optimizer code with the peers, so both could be wrong together. A throwaway script therefore trained 14 steps with
+`transformers` and `torch.optim.Muon`, from the manual alone: each document by itself, with amendments that turn the delay off and on. It took the tokens and masks from `burstmesh batch`.
+
+| Against three peers with `"full"` precision | Largest difference of a loss | Of a matrix's change, relative |
+|---|---|---|
+| Text and chats, 94 to 179 targets a step | 0.0005 | 0.063 |
+| Long prompts: no target in 8 steps, and 2 to 26 in the others | 0.004 | 0.13 |
+
+The second column's cause was not isolated. Muon enlarges the small singular values of a gradient of few tokens, and with them the rounding noise.
+
+| Subject | Result |
+|---|---|
+| Masked documents of 1 word and of up to 3,000, at a context of 4,096 and the smallest accepted cap | Peaks of 53 of 129 MiB (native), and 202 to 238 of 386 or 406 MiB (torch) |
+| 600 steps, of which 246 or 386 have no target | The loss guard does not halt the run |
+| The namespace driver at commits up to cc6e0574, with Muon and the delay: mixed faults, outliers, miscomputing hosts, reducers, and weight caches at the smallest cap with flipped bits | No violation in 987 steps, with 57 stops, 33 cuts, 12 pauses, 14 bad disks and 26 rounds of flips |
+
+## Wrong guesses and mistakes in the driver
+
+- Expected from reading, and not found: a count of targets that outlives an amendment, a flag bit written into a cached block, and a loss guard that takes a step without targets for a low loss.
+- The first amendments changed the context length of a source of chats. `amend` and `reference` refuse that, as documented.
+- The first limit on a directory's files counted `timeline/`, which fills for 200 steps. Its bytes still count.
