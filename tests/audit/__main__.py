@@ -156,6 +156,8 @@ def main() -> None:
         parser.error(f"the scenarios of --workload {options.workload} are {', '.join(names)}")
     directory = options.directory.resolve()
     if not options.check_only:
+        # A shell's background job ignores SIGINT, and so would each peer until its imports end.
+        signal.signal(signal.SIGINT, signal.default_int_handler)
         directory.mkdir(parents=True)
         mesh_type = MESH_TYPES.get(options.workload, Mesh)
         mesh = mesh_type(directory, options.seed, WORKLOADS[options.workload])

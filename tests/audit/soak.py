@@ -15,6 +15,8 @@ from tests.audit.processes import list_descendants, list_descriptor_targets, rea
 PERSISTENT_NAMES = "ad"
 """a relays for others and loses workers. d has no address, and no fault aims at its worker."""
 SAMPLE_INTERVAL_S = 5
+UNCOUNTED_DIRECTORY_NAMES = ("timeline", "tensorboard")
+"""They have a file for each of the last 200 steps, and for each start. Only their bytes count."""
 STATE_FILE_NAME = re.compile(r"(snapshot|checkpoint|gradient|partial)-")
 
 
@@ -35,7 +37,7 @@ def measure_directory(directory: Path) -> dict[str, int]:
             with contextlib.suppress(FileNotFoundError):
                 key = "state_kib" if STATE_FILE_NAME.match(path.name) else "records_kib"
                 sizes[key] += path.stat().st_size // 1024
-                sizes["file_count"] += path.parent.name != "timeline"  # It fills for 200 steps.
+                sizes["file_count"] += path.parent.name not in UNCOUNTED_DIRECTORY_NAMES
     return sizes
 
 
