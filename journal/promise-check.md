@@ -54,11 +54,41 @@ custom models, the `command` and `lambda` launchers, a peer's memory budget, and
 
 After a run without a violation, the driver changes the record in up to twelve ways, one at a time: a checksum, the reference's loss, a step that no log has,
 a lost step, an export, a stale peer, a minority's commit, a worker's peak, an exclusion, an amendment, a feature's count, and a leak of descriptors.
-It fails unless the checker names that promise each time. Every run below rejected all the changes that applied to it.
+It fails unless the checker names that promise each time. It rejected every change that applied to the records below.
 
 ## Runs
 
-RUNS
+On three cores of a Zen 3 machine with load averages of 20 to 350, often beside a second run.
+
+| | Check, seed 21 | Soak, seed 11 |
+|---|---|---|
+| Commit | 83d37cd4 | 2b94beed |
+| Time with faults; steps | 7 minutes; 591 | 62 minutes; 8,691 |
+| Stops of peers, relays and pilots, the final ones included: SIGKILL, SIGTERM, SIGINT | 26, 20, 1 | 363, 63, 56 |
+| Pauses of peers and of the relay | 3 | 189 |
+| Signals to workers and supervisors | 12 | 603 |
+| Damaged disks, of which wiped and restored; full disks | 13, 4, 2; 2 | 189, 25, 24; 64 |
+| Splits, partial cuts, and losses of two or all relays | 4 | 48 |
+| Rounds of stalled, throttled, corrupted or reset links, or of random bytes | 6 | 132 |
+| Changes of members; lists of amendments; restarts of all without workers | 3; 1; 2 | 12; 6; 1 |
+| Checksums compared; exports | 5,343; 1 | 62,609; 40 |
+| Replies to `status`: all, with two planned steps, with a member as relay, with the standalone one | 2,808, 2,549, 1,107, 1,402 | 27,068, 25,102, 11,641, 7,183 |
+| Reported violations | 0 | 11, all [errors of the driver](#wrong-guesses-and-mistakes-in-the-driver) |
+
+**Verdict: no checksum, loss or export differed from the reference's, no step was lost, no minority committed, and no cap was exceeded.**
+The largest worker of the first soak peaked at 53 MiB, and its longest time without a commit was 22 s.
+
+Two peers, the relay and the pilot ran for that whole soak. These are the medians of its second and last fifth, 5,860 steps apart:
+
+| | Memory, MiB | Descriptors | Threads | Records on disk, MiB | Snapshots and gradients, MiB |
+|---|---|---|---|---|---|
+| The peer that relays | 83.1, 87.3 | 73, 73 | 37, 37 | 4.5, 18.0 | 17.1, 17.1 |
+| The peer without an address | 78.1, 82.7 | 63, 63 | 37, 37 | 4.8, 18.8 | 20.3, 18.0 |
+| Its largest worker | 30.6, 30.8 | 20, 20 | 5, 5 | | |
+| The relay | 42.0, 42.1 | 18, 18 | 1, 1 | | |
+| The pilot | 34.9, 34.9 | 16, 16 | 5, 5 | | |
+
+The records take 2.4 KiB a step. A peer's memory rose in a few jumps, which became rarer. An hour cannot tell that from a leak of under 1 KiB a step.
 
 ## Finding
 
@@ -89,3 +119,7 @@ The second column's cause was not isolated. Muon enlarges the small singular val
 - Expected from reading, and not found: a count of targets that outlives an amendment, a flag bit written into a cached block, and a loss guard that takes a step without targets for a low loss.
 - The first amendments changed the context length of a source of chats. `amend` and `reference` refuse that, as documented.
 - The first limit on a directory's files counted `timeline/`, which fills for 200 steps. Its bytes still count.
+- It also counted TensorBoard's files, of which each start writes one. So it reported three peers that had restarted about 80 times.
+- The driver ran as a shell's background job, which ignores SIGINT, and its peers inherited that until their imports had ended. Eight SIGINTs, all within 1.5 s of a start,
+  therefore did nothing. Of five early signals, four were lost with an ignored SIGINT, and none with the default. The driver now restores the default.
+  Without these two kinds of events, the first soak's record has no violation, and all twelve of its tampered copies are rejected.
