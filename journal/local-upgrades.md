@@ -32,6 +32,8 @@ The first version stored nothing elsewhere, so a backup from before `upgrade --w
 | Bind it to the file's inode and ctime | Not built. It misses volume snapshots |
 | **The ledger replicates the sequence of each lab's latest withdrawn upgrade** | Chosen. Only that lab reads it, and it can only void an upgrade, so no stored entry ever counts toward one |
 
+Going back from an applied upgrade is a withdrawal too. The first attempt missed that, and a tester (a model) had two restored labs repeat a reverted upgrade.
+
 A peer is not due until a majority has shown it their ledgers, or a member runs the new version. The second case keeps a late peer, whose links are refused, from waiting for good.
 
 ## Check

@@ -115,6 +115,24 @@ def test_members_keep_a_withdrawal_from_a_restored_backup(tmp_path, is_running):
         wait_for_version(peers, "99.0")
 
 
+def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    for peer in peers:
+        stage_upgrade(peer, 1)
+    copy_directory(first.directory, tmp_path / "backup")
+    with run_peers(peers, until_step=2):
+        wait_for_version(peers, "99.0")
+    for peer in peers:
+        run_cli("upgrade", peer.directory, "--withdraw")
+    with run_peers(peers, until_step=3):
+        wait_until(lambda: len(load_ledger(second.directory).void_upgrades) == len(peers))
+    copy_directory(tmp_path / "backup", first.directory)
+    stage_upgrade(second, 1)
+    with run_peers(peers, until_step=4):
+        wait_until(lambda: "this lab has withdrawn it" in first.read_output())
+        assert list(map(get_running_version, peers)) == [get_version()] * 2
+
+
 def test_useless_decisions_are_refused(tmp_path):
     (peer,) = create_mesh(tmp_path, [0]).peers
     stage_upgrade(peer, 1, f"#!/bin/sh\necho burstmesh {get_version()}\n", expected_status=2)

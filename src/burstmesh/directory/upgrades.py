@@ -48,7 +48,7 @@ class UpgradeFile(Section, frozen=True, kw_only=True):
             )
 
     def create_withdrawal(self, approver_id: str) -> ApprovalSet:
-        """Return the ledger entry that voids the staged upgrade in every backup of this file."""
+        """Return the ledger entry that voids the staged upgrade of every backup of this file."""
         withdrawal = Approval(sequence=self.sequence, is_withdrawn=True)
         return ApprovalSet(void_upgrades={approver_id: withdrawal})
 

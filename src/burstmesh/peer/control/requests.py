@@ -105,7 +105,8 @@ class StageUpgrade(Request, frozen=True):
         void_sequences = store.get_approvals().sequences.void_upgrades.values()
         sequence = max(time.time_ns(), 1 + max([upgrades.sequence, *void_sequences]))
         store.save_upgrades(replace(upgrades, staged=staged, sequence=sequence), version)
-        _record_withdrawal(store, upgrades)
+        if upgrades.staged:
+            _record_withdrawal(store, upgrades)
 
 
 class WithdrawUpgrade(Request, frozen=True):
@@ -120,13 +121,13 @@ class WithdrawUpgrade(Request, frozen=True):
             upgrades.check_version(self.version)
         version = self.version if self.is_reversion else get_version()
         store.save_upgrades(upgrades.withdraw_upgrades(version), version)
-        _record_withdrawal(store, upgrades)
+        if upgrades.staged or upgrades.is_replaced(version):
+            _record_withdrawal(store, upgrades)
 
 
 def _record_withdrawal(store: DecisionStore, previous: UpgradeFile) -> None:
-    if previous.staged:
-        approver_id = get_approver_id(load_own_member(store.directory))
-        store.add_approvals(previous.create_withdrawal(approver_id))
+    approver_id = get_approver_id(load_own_member(store.directory))
+    store.add_approvals(previous.create_withdrawal(approver_id))
 
 
 class RevokeCredentials(Request, frozen=True):

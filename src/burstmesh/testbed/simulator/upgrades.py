@@ -32,7 +32,7 @@ class UpgradablePeer(SimulatedPeer):
         self._upgrade_sequence += 1
         if self.node:
             self.upgrader.stage_upgrade(upgrade, self._upgrade_sequence)
-        if self.upgrade_file.staged:
+        if self.upgrade_file.staged or (self.upgrade_file.applied and not upgrade):
             self.add_approvals(self.upgrade_file.create_withdrawal(get_approver_id(self.member)))
         self.upgrade_file = UpgradeFile(staged=upgrade, sequence=self._upgrade_sequence)
         if upgrade:
