@@ -67,6 +67,14 @@ def test_restored_files_do_not_inherit_the_digest(directory, tmp_path, restored_
         assert is_vote_current(directory) == (restored_name is None)
 
 
+def test_peer_that_starts_from_a_copy_voids_the_digest_of_the_original(directory, tmp_path):
+    assert is_vote_current(directory)
+    copy = shutil.copytree(directory, tmp_path / "new-disk")
+    assert not is_vote_current(copy)
+    shutil.rmtree(copy)
+    assert not is_vote_current(directory)
+
+
 def test_digest_of_commit_123f9b9_is_adopted(directory):
     status = (directory / "data/data-id").stat()
     saved_id = f"{status.st_ino} {status.st_ctime_ns} 2049 [18446]"

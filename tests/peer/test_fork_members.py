@@ -50,9 +50,15 @@ def check_training(peers, history_name):
         assert len(read_membership(peer.directory)[1]) == len(peers)
 
 
-@pytest.mark.parametrize("name", ["shrunk", "grown"], ids=["lone", "amended"])
-def test_new_labs_join_the_fork_of_one_member(histories, tmp_path, name):
+@pytest.mark.parametrize(
+    ("name", "corrupt_step"),
+    [("shrunk", None), ("shrunk", 2), ("grown", None)],
+    ids=["lone", "corrupt-old-record", "amended"],
+)
+def test_new_labs_join_the_fork_of_one_member(histories, tmp_path, name, corrupt_step):
     parent, root = histories[name][0], tmp_path / "new"
+    if corrupt_step:
+        corrupt_record(parent.directory, corrupt_step, ["log"])
     joiners = [create_member("x", root), create_member("y", root)]
     members = [load_members(parent.directory / "members.toml")[0], *joiners]
     peers = [fork_peer(parent, root / "a", members)]
@@ -61,7 +67,9 @@ def test_new_labs_join_the_fork_of_one_member(histories, tmp_path, name):
         run_cli("init", root / "a/run.toml", *options, "--founders", root / "a/founders.toml")
         peers.append(LocalPeer(root / member.name, [], ["--workers", "0"]))
     check_training(peers, name)
-    run_cli("verify", *(peer.directory for peer in peers))
+    directories = [peer.directory for peer in peers]
+    result = run_cli("verify", *directories, expected_status=1 if corrupt_step else 0)
+    assert result.stdout.count("lacks 1 of the steps") == (len(peers) if corrupt_step else 0)
 
 
 def test_survivor_of_a_lost_majority_continues_alone(histories, tmp_path):

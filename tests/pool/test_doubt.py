@@ -81,9 +81,10 @@ def test_a_host_that_is_excluded_for_a_range_error_loses_its_other_sums(fault_s)
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
+@pytest.mark.parametrize("topology", ["direct", "auto"])
 @pytest.mark.parametrize("has_range_error", [False, True])
-def test_a_host_that_is_excluded_as_an_auditor_loses_its_own_sums(has_range_error):
-    simulated = PilotPool(3, [1, 1, 1], topology="direct", audit_fraction=1)
+def test_a_host_that_is_excluded_as_an_auditor_loses_its_own_sums(has_range_error, topology):
+    simulated = PilotPool(3, [1, 1, 1], topology=topology, audit_fraction=1)
     _, slow, faulty = simulated.machines
     simulated.start_worker(faulty)
     simulated.corruptions[faulty] = flip_low_bit
@@ -117,6 +118,36 @@ def test_a_suspect_host_never_confirms_itself(worker_count, is_replaced):
     simulated.start_worker(healthy)
     simulated.finish_step()
     assert healthy.name not in simulated.pool.get_status().suspect_hosts
+
+
+@pytest.mark.parametrize("killed_index", [0, 1], ids=["faulty", "healthy"])
+def test_a_worker_restart_does_not_decide_the_mismatch_of_an_open_step(killed_index):
+    simulated = PilotPool(1, [1, 1], audit_fraction=1)
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = flip_low_bit
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
+    assert not simulated.get_excluded_hosts()
+    simulated.kill_workers(simulated.machines[killed_index])
+    simulated.advance_time(SHARD_S)
+    simulated.start_worker(simulated.machines[killed_index])
+    simulated.finish_step()
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+def test_a_suspect_host_with_a_new_worker_commits_no_wrong_sum_at_the_default_audit_fraction():
+    simulated = PilotPool(4, [1, 1], audit_fraction=1)
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = flip_low_bit
+    drop_undecided_mismatch(simulated)
+    simulated.pool.context.config = PoolConfig(workers=0)
+    simulated.kill_workers(faulty)
+    simulated.start_worker(faulty)
+    assert faulty.name in simulated.pool.get_status().suspect_hosts
+    for _ in range(6):
+        simulated.run_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
 
 
 def test_the_last_worker_does_not_wait_for_the_earlier_workers_of_an_excluded_host():
