@@ -215,14 +215,14 @@ def test_sums_wait_until_the_inputs_of_their_weights_are_verified(has_flipped_bi
     run_pass, delayed_passes = verified._run_pass, []
 
     def delay_verification(function, on_result):
+        if function.__name__ == "preview_chunk" and has_flipped_bit and not delayed_passes:
+            assert flip_bit(peer.node, "weights", simulation.world.random)
+            simulation.checker.record_memory_fault(peer)
         if function.__name__ == "verify_inputs":
             delayed_passes.append((function, on_result))
         else:
             run_pass(function, on_result)
 
-    if has_flipped_bit:
-        flip_at_event(simulation, peer, "weights", "apply")
-        wait_for_step(simulation, peer.committed_step + 1, [peer])
     verified._run_pass = delay_verification
     simulation.world.run_until(lambda: contribution.open_steps[0].buffered_sums, 20)
     assert contribution.open_steps[0].buffered_sums
