@@ -13,6 +13,7 @@ everything between the pools. The constants are fitted to the benchmarks in jour
 
 import math
 from collections.abc import Sequence
+from statistics import median_low
 
 import msgspec
 
@@ -53,6 +54,8 @@ STEP_OVERHEAD = 1.3
 """A pool's time over that of its two phases, from the slowest worker and from transfer costs."""
 BUSY_OVERHEAD = 1.12
 """A host's CPU time over that of its attempts, which is all that two open steps leave."""
+RESIDUAL_SHARE = 2 / 3
+"""Of a resource's time for one step, what the other step awaits: 1/2 if constant, 1 if random."""
 FAULT_OVERHEAD = 1.1
 """A step's time under the standard worker faults, over its fault-free time."""
 SURVIVAL_PROBABILITY = 0.98
@@ -201,7 +204,7 @@ def predict_step(
     # The slowest pool's share of time outside compute stands for every pool's.
     pass_s = STEP_OVERHEAD * phases_s / slowest.total
     link_s = max(max(link.weights_s, link.pool_gradient_s) for link in awaited)
-    timed_peers, min_step_s = dict(peers), max(all_reduce_s, link_s)
+    timed_peers, min_step_s, pool_s = dict(peers), max(all_reduce_s, link_s), 0.0
     for (name, lab), time in zip(peers.items(), times, strict=True):
         if time:
             end_s = cycle_s = pass_s * time.total
@@ -210,8 +213,12 @@ def predict_step(
                 cycle_s = min(end_s, BUSY_OVERHEAD * core_s)
             throughput = Throughput(end_s - cycle_s, lab.throughput.shards_per_s, end_s)
             timed_peers[name] = lab._replace(throughput=throughput)
-            min_step_s = max(min_step_s, core_s)
+            min_step_s, pool_s = max(min_step_s, core_s), max(pool_s, cycle_s)
     step_s = estimate_step_s(timed_peers, workload, division)
+    if window > 1:
+        serial_s = estimate_step_s(timed_peers, workload._replace(window=1), division)
+        update_s = median_low(peer.update_s for peer in peers.values())
+        step_s = max(step_s, _estimate_overlapped_s(serial_s, (pool_s, all_reduce_s, update_s)))
     latency_s = forward_phase_s + max(backward_phase_s, early_s + all_reduce_s)
     step_s = max(step_s, min_step_s)
     # Without spares, the only shard of a dead worker waits until the others have finished.
@@ -253,6 +260,16 @@ def predict_step(
         ),
         idle_worker_count=worker_count - sum(time.busy_worker_count for time in times if time),
     )
+
+
+def _estimate_overlapped_s(serial_s: float, busy_times_s: Sequence[float]) -> float:
+    """Return the period of two open steps, each of which would take `serial_s` alone.
+
+    By mean value analysis, a step finds the other at each resource in proportion to its busy time,
+    and then waits for the rest of that time.
+    """
+    wait_s = RESIDUAL_SHARE * sum(busy_s**2 for busy_s in busy_times_s) / serial_s
+    return (serial_s + min(wait_s, serial_s)) / 2
 
 
 def _estimate_labs(
