@@ -78,3 +78,20 @@ threads, and alone limits the share to 77%. It has not been fitted again.
 
 `plan --simulate` gives 31 to 40 s for the first row, and 16 to 19 s without faults. That depends on the number of the scaled model's chunks:
 one such pool under `standard` takes 14 to 34 s a step with 28 chunks, and 13 to 14 s with 224. No setting was found that predicts a step.
+
+## Two open steps
+
+The longest of the busiest resource and half the latency is exact only if nothing varies. Mean value analysis of two steps gives
+(L + r x the sum of D² / L) / 2, for a synchronous step L and the busy times D of the pool, the link and the optimizer pass. r is 1/2 for constant times and 1 for random ones.
+**r = 2/3 was chosen from these runs, so they do not validate it.** Each is one run of four real labs under `standard`.
+
+| Run | Measured, s | Before | r = 1 | r = 2/3 |
+|---|---|---|---|---|
+| AVX2 hosts, 512 sequences, 1819737c | 34.4 | 32.2 | 38.1 | 33.9 |
+| AVX2, 15 + 3 + 3 + 3 hosts, 200 sequences | About 32 | 31.4 | 37.4 | 33.5 |
+| Zen 5, 200 Mbit/s, 512 sequences, 0c4f4ad0 | 23.4 | 25.0 | 28.1 | 25.0 |
+| Zen 5, 15 + 3 + 3 + 3 hosts, cc6e0574 | 17.1 | 10.1 | 13.9 | **12.6** |
+| Synchronous: AVX2; Zen 5 | 45.7; 21.2 | 46.5; 18.2 | The same | The same |
+
+In the fourth row the peers' coding and merging threads waited for the GIL, which the model omits. So did the earlier pipelined runs of 23 to 24 s, which it puts at 13.
+r = 1 also predicted almost no gain from the delay for lone workers at 200 Mbit/s.

@@ -48,3 +48,22 @@ while it evaluated and had just released 186 deferred sums of the next step. Bot
 | TCP's buffers | A stream of 4 MB carries 40 MB/s at 100 ms. A peer has at least 12, so they carry four times its link |
 | Equal shares of a receiver's link | A late lab's sum is spread over all owners, so it needs only its equal share of each. Only its own pool's sum competes, and later sums already wait for that |
 | The event thread and the GIL | The real limit: gil-convoy.md |
+
+## Sixteen real processes
+
+`wan_local --quick --labs 16 --sequences 64 --parts restart-slowdown --steps 18 --warmup-steps 3 --context-length 512 --attempt-seconds 2.4 --core-speed 0.3
+--optimizer name=muon gradient_delay=1`, at commit 3f4206cb on 32 otherwise idle cores. The peer is killed in step 5, and the links slow down after step 15.
+
+| Seed | Steps 4 to 15, s | Steps 16 to 21, s | Healthy labs dropped | Commits without the restarted lab |
+|---|---|---|---|---|
+| 0 | 4.9 to 7.4 | **14.4**, 4.9, 6.4, 9.1, 7.5, 5.9 | 0 | 4 |
+| 1 | 4.4 to 7.0 | **13.8**, 3.9, 9.4, 6.1, 7.7, 7.2 | 0 | 4 |
+
+**Two goals are missed.** Two steps have begun before a restarted peer has replayed its gradients, so its lab misses about four commits instead of two. And the last plan
+still had estimates of 850 to 1,080 Mbit/s: these short steps probably had too little backlog without pool traffic. All were equally wrong, so the shares stayed equal.
+
+A model of 3M parameters with two chunks an owner, on four cores at a load of 130, lost links after the slowdown, and dropped two labs. A link's chunks all arrive at
+the end there, and the age had been limited to four stale predictions. It now also follows the last two steps. That run was not repeated.
+
+In the rehearsal, seeds 1, 4 and 5 at commit 081e1834 dropped no lab. Their longest steps had 1.46, **2.11** and 1.32 times the median. A kill in mid-stream makes every lab send
+its sum again, and in seed 4 another lab was late in that step too.

@@ -87,3 +87,11 @@ disturbed the first pair. All checksums are equal.
 **Wrong guess:** that a quiet machine would raise both ratios. Much of the earlier 1.64 came from the old planner's faults, which need load: it dropped labs only in the disturbed run.
 At 200 Mbit/s the 31 MB alone take 2.3 s, so 1.7 would leave 0.4 s for the weights and the forward pass. At 1,000 the gradient is complete 0.1 s after the last pool.
 A peer needs 1.4 to 1.6 CPU-seconds a step instead of 1.0 to 1.2, and its event thread 0.24 to 0.29 instead of 0.36 to 0.54.
+
+The same at commit 6a04ec15, on 32 otherwise idle cores, with the three parts at once on ten cores each. All checksums are equal.
+
+| Part | Mean step of 123f9b9, s | Of 6a04ec15 | Ratio |
+|---|---|---|---|
+| `1000` | 2.89, 2.84, 2.78 | 2.37, 2.39, 2.50 | 1.22, 1.19, 1.11 |
+| `200` | 6.52, 4.78, 4.63 | 3.75, 3.68, 3.84 | 1.74, 1.30, 1.20 |
+| `restart`: commits without the lab's attempts | 4, 3, 3 | 3, 2, 2 | |
