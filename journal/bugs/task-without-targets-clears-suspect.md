@@ -4,5 +4,6 @@
 - **Symptom.** A suspect host that miscomputed every loss passed its audit, and its later sums committed without one.
 - **Cause.** With a loss mask, a task's loss and gradient can be 0 on any machine. Such a result also ended a host's turn for a sample, and cleared the peer's machine after a tie.
 - **Fix.** Only a result with a nonzero gradient, or a nonzero loss for held-out shards, confirms a machine.
-- **Rejected.** Skipping such tasks when a sample is chosen: a host that returns only zeros would never be sampled.
+- **First attempt.** It still sampled such tasks, since a host that returns only zeros must not escape. The oldest host then took the verifier again and again:
+  a tester (a model) saw exclusions after 11 to 48 steps with 6 hosts. A task is now skipped if the peer's own tokens have no target, and its loss is 0.
 - **Test.** `tests/pool/test_tasks_without_targets.py`.

@@ -2,6 +2,10 @@
 
 import contextlib
 
+import numpy as np
+
+from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row, has_targets
+from burstmesh.pool.audits import auditor
 from tests.pool.test_evidence import HEALTHY_HOSTS
 from tests.pool.test_faulty_peer_machine import start_tied_pool
 from tests.support.faulty_hosts import PilotPool
@@ -55,3 +59,26 @@ def test_a_sample_does_not_end_its_hosts_turn():
         if simulated.counters["audit_mismatch"]:
             break
     assert simulated.counters["audit_mismatch"]
+
+
+def test_a_row_has_no_targets_only_if_its_mask_covers_all_but_the_first_token():
+    def encode_rows(*masks):
+        rows = (np.where(mask, np.int32(1), np.int32(1) | NO_TARGET) for mask in masks)
+        return np.array([encode_masked_row(row, 1.0) for row in rows])
+
+    assert has_targets(np.ones((1, 3), np.int32), 2)
+    assert not has_targets(encode_rows([1, 0, 0], [0, 0, 0]), 2)
+    assert has_targets(encode_rows([0, 0, 0], [0, 0, 1]), 2)
+
+
+def test_no_sample_is_spent_on_a_task_whose_tokens_have_no_targets(monkeypatch):
+    simulated = PilotPool(1, [1], audit_fraction=0.5)
+    simulated.run_step()
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    with mask_all_targets(simulated):
+        for _ in range(6):
+            simulated.run_step()
+    assert not simulated.counters["verification"]
+    for _ in range(4):
+        simulated.run_step()
+    assert simulated.counters["verification"]

@@ -70,5 +70,10 @@ def decode_row(row: NDArray[np.int32], context_length: int) -> ShardRow:
     return ShardRow(row[:-1], float(row[-1].view(np.float32)))
 
 
+def has_targets(rows: NDArray[np.int32], context_length: int) -> bool:
+    is_masked = rows.shape[1] > context_length + 1
+    return not is_masked or any(decode_row(row, context_length).target_count for row in rows)
+
+
 def encode_masked_row(words: NDArray[np.int32], loss_weight: float) -> NDArray[np.int32]:
     return np.append(words, np.float32(loss_weight).view(np.int32))

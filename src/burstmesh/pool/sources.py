@@ -207,6 +207,9 @@ class Assignment:
     def __post_init__(self) -> None:
         self.gradient_indices = self.incomplete = self.undelivered
 
+    def get_tokens(self, indices: range) -> NDArray[np.int32]:
+        return self.tokens[indices.start - self.indices.start : indices.stop - self.indices.start]
+
     def build_input(
         self,
         context: PoolContext,
@@ -214,8 +217,7 @@ class Assignment:
         checkpoint_addresses: tuple[str | None, ...],
         lineage_id: int,
     ) -> AttemptInput:
-        start, step = indices.start - self.indices.start, self.step
-        tokens = self.tokens[start : start + len(indices)].astype("<i4").tobytes()
+        step, tokens = self.step, self.get_tokens(indices).astype("<i4").tobytes()
         settings = context.run.get_shard_settings(step)
         shards = ShardSet.from_range(indices.start, indices.stop)
         digest = hash_attempt_input(step, settings, shards, tokens)

@@ -18,6 +18,7 @@ from operator import attrgetter
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.data.shard_rows import has_targets
 from burstmesh.pool.audits.audit import Audit, Result, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormHistory, NormReference
@@ -382,7 +383,7 @@ class Auditor:
         context, shard_count = self._context, len(assignment.indices)
         if context.config.audit_fraction == 1:
             return
-        audits = [audit for audit in self._open[assignment].audits.values() if audit.terms]
+        audits = list(filter(self._is_worth_sampling, self._open[assignment].audits.values()))
         if context.run.model.family == "custom":  # No canary runs its code on real values.
             for audit in self._shared.rotation.choose_samples(
                 audits, assignment.step, shard_count, len(audits)
@@ -396,6 +397,13 @@ class Auditor:
             if not self._find_reason(audit):
                 audit.generation, self._shared.sample = self._weights.copy_weights(), audit
                 self._shared.sample_auditor = self
+
+    def _is_worth_sampling(self, audit: Audit) -> bool:
+        """A task without targets confirms nothing. Zeros may be wrong, so its tokens decide."""
+        if not audit.terms or audit.terms.loss_norm:
+            return bool(audit.terms)
+        tokens = audit.assignment.get_tokens(audit.indices)
+        return has_targets(tokens, self._context.model.context_length)
 
     def _remove_task(self, audit: Audit) -> None:
         if audit.task and audit.task in audit.assignment.audits:
