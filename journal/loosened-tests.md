@@ -138,3 +138,24 @@ A model that had written none of these changes ran each lost case again.
 | A start on a full disk now waits for the last snapshot before the stop | As strict, for the same reason. Without that snapshot, all removable files are smaller than the log's copy |
 | The xfail for a killed relay passes, since the simulated links now have a standby and redial at once | Accepted: its limit is the same. It now tests only the plans. test_relay.py tests the real standby links |
 | A bit now flips as the evaluation begins, instead of at the previous commit, where the unhindered check of another pass could find it first | As strict: the assertions are the same, and 12 of 12 seeds reach their state |
+
+## Reproduction scripts and the tests that replace them
+
+A model that had written none of these changes compared the edited set-ups of the reproduction scripts, and twelve obsolete scripts, with their replacements.
+No edit changes a verdict or a limit, except that the script for a failed write of `members.toml` now also requires the rewrite.
+
+| Obsolete script's case | Its replacement lacked | Test now; each passes |
+|---|---|---|
+| An excluded auditor's sums | The default topology | test_doubt.py has both topologies |
+| A suspect confirms itself | A restart while the step is open, with complete audits | `test_a_worker_restart_does_not_decide_the_mismatch_of_an_open_step` |
+| A restart clears a suspect | A healthy host that keeps running, and the default `audit_fraction` | `test_a_suspect_host_with_a_new_worker_commits_no_wrong_sum_at_the_default_audit_fraction` |
+| The old copy of a moved directory votes | The peer's own call of `remove_other_digests`: without it, the 23 nearest tests passed | test_data_id.py, which fails without that call |
+| A lone member with a corrupt old record gains members | The corruption, and any new member: it tested only a refusal | test_fork_members.py. The fork trains, and `verify` reports the lost record on every member |
+
+The other seven are as strict, or test a refusal that replaces the old behavior: a restored backup that names a withdrawn upgrade,
+a custom model under an rlimit, and an HTTP wildcard.
+
+Two scripts passed without their trigger. With stronger ones they still pass:
+
+- A 4 Mbit/s uplink no longer logs any wait for chunks. At 1 Mbit/s, all 4 messages name the slow lab.
+- The faulty host was excluded before its worker's first kill. With a kill every 10 shards, it was excluded at step 53, within the bound of 67.
