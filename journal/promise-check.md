@@ -52,8 +52,8 @@ custom models, the `command` and `lambda` launchers, a peer's memory budget, and
 
 ## The checker can fail
 
-After a run without a violation, the driver changes the record in up to twelve ways, one at a time: a checksum, the reference's loss, a step that no log has,
-a lost step, an export, a stale peer, a minority's commit, a worker's peak, an exclusion, an amendment, a feature's count, and a leak of descriptors.
+After a run without a violation, the driver changes the record in up to 13 ways, one at a time: a checksum, the reference's loss, a step that no log has,
+a lost step, an export, a stale peer, a minority's commit, a worker's peak, an exclusion, a traceback, an amendment, a feature's count, and a leak of descriptors.
 It fails unless the checker names that promise each time. It rejected every change that applied to the records below.
 
 ## Runs
@@ -122,4 +122,5 @@ The second column's cause was not isolated. Muon enlarges the small singular val
 - It also counted TensorBoard's files, of which each start writes one. So it reported three peers that had restarted about 80 times.
 - The driver ran as a shell's background job, which ignores SIGINT, and its peers inherited that until their imports had ended. Eight SIGINTs, all within 1.5 s of a start,
   therefore did nothing. Of five early signals, four were lost with an ignored SIGINT, and none with the default. The driver now restores the default.
-  Without these two kinds of events, the first soak's record has no violation, and all twelve of its tampered copies are rejected.
+  Without these two kinds of events, the first soak's record has no violation, and all its tampered copies are rejected.
+- With the default restored, such an early SIGINT prints Python's `KeyboardInterrupt` traceback. The manual promises nothing else. The checker now accepts that as a process's only output.

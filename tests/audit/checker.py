@@ -78,8 +78,8 @@ def find_violations(events: list[dict]) -> Iterator[str]:
             case {"kind": "command", "status": status, "expected": expected, "error": error}:
                 if status not in expected or "Traceback" in error:
                     yield f"{prefix} a command failed: {event}"
-            case {"kind": "output", "line": line} if "Traceback" in line or "of memory" in line:
-                yield f"{prefix} a process raised or ran out of memory: {event}"
+            case {"kind": "output", "line": line} if "of memory" in line:
+                yield f"{prefix} a process ran out of memory: {event}"
             case {"kind": "stop", "signal": number, "status": status, "ready": is_ready}:
                 if event["left"] or (is_ready and number != signal.SIGKILL and status):
                     yield f"{prefix} a signal did not end a process cleanly: {event}"
@@ -92,6 +92,7 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                 yield f"{prefix} {event}"
     yield from find_false_accusations(events)
     yield from find_lost_steps(events)
+    yield from find_tracebacks(events)
     for growth in measure_growth(events):
         constant, per_step = GROWTH_LIMITS[growth.key]
         if growth.late - growth.early > constant + per_step * growth.step_count:
@@ -114,6 +115,21 @@ def find_false_accusations(events: list[dict]) -> Iterator[str]:
         match = VERDICT.search(event.get("line", ""))
         if match and not is_suspect.get(match[1] or event["name"]):
             yield f"at {event['time']} s: a healthy machine was found faulty: {event}"
+
+
+def find_tracebacks(events: list[dict]) -> Iterator[str]:
+    """Only a SIGINT during Python's imports may print one, as its process's only output."""
+    latest_lines, processes = {}, []
+    for event in events:
+        if event["kind"] == "start":
+            latest_lines[event["name"]] = []
+            processes.append((event, latest_lines[event["name"]]))
+        elif event["kind"] == "output" and re.match(r"\S|.*Traceback", event["line"]):
+            latest_lines[event["name"]].append(event["line"])
+    for start, lines in processes:
+        is_interrupted = lines == ["Traceback (most recent call last):", "KeyboardInterrupt"]
+        if not is_interrupted and any("Traceback" in line for line in lines):
+            yield f"a process raised an exception: {start}"
 
 
 def find_lost_steps(events: list[dict]) -> Iterator[str]:

@@ -28,6 +28,7 @@ CHANGES = {
     "minority commit": Change("minority", lambda event: {"after": event["before"] + 2}, "P4"),
     "exceeded cap": Change("memory", lambda event: {"peak_mib": event["cap_mib"] + 1}, "P5"),
     "false exclusion": Change("status", lambda _: {"excluded_hosts": {"a": ""}}, "healthy"),
+    "exception": Change("output", lambda _: {"line": "Traceback"}, "exception"),
     "lost amendment": Change("amendments", lambda _: {"committed": None}, "amendments"),
     "unused feature": Change("feature", lambda _: {"count": 0}, "lacks"),
 }
