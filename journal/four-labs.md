@@ -77,3 +77,7 @@ with 15, 3, 3 and 3 hosts. It records stack samples, each thread's CPU time and 
 **Answer.** Plain TCP filled the links (121 MB/s). The late peer's sockets held 5 to 15 MB unread, while the hypervisor withheld 2 to 4.5 of its cores for 10 to 30 s.
 Its threads [queued for the GIL](gil-convoy.md). After one such episode the planner gave the largest lab no shards for four steps, which then took 46 s each.
 The same set-up then checks each group of changes, since one machine shows neither the stolen time nor the round trips.
+
+## A fourth question: what do the changes gain on four whole labs?
+
+The targets are ratios to commit 123f9b9 on the same 64 machines, at both rates. No smaller set-up has four whole pools.
