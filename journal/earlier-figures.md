@@ -256,3 +256,147 @@ with 200 workers of 267 GFLOP/s, 2 GB and 600 Mbit/s.
 | The target, 512 sequences | 13.1 | 30.5, 30.1 | |
 | The target, 2,048 sequences (about 62,000 tokens/s) | 17.1 | 34.9, 32.5 | |
 | The target, 3,200 sequences (about 78,000 tokens/s) | 17.7 | 42.2, 41.4 | |
+
+## The page at commit d2a33e13
+
+Sections that name no commit were measured at 4b93719 or earlier. Their rooflines are in `"mixed"`, except with four labs.
+
+### Four labs, as of d2a33e13
+
+355m in int8 on four labs like those of `target`, under `standard`, on the same 64 Zen 5 machines. Each row is one run.
+*Pipelined* is Muon with `gradient_delay = 1` from step 2.
+
+| Between labs | Sequences | Run | Commit | Measured steps | Mean step, s | Tokens/s |
+|---|---|---|---|---|---|---|
+| 1 Gbit/s | 512 | Synchronous | 123f9b9 | 2 to 5 | 23.3 | 22,500 |
+| | | Synchronous | 0c4f4ad0 | 2 to 5 | 21.2 | 24,800 |
+| | | Pipelined | e5ce46ec | 4 to 11 | 23.6 | 22,200 |
+| | | Pipelined | 1bbc5cd2 | 5 to 10 | 24.4 | 21,500 |
+| | 1,024 | Pipelined | 1bbc5cd2 | 5 to 8 | 26.6 | 39,500 |
+| 200 Mbit/s | 512 | Synchronous | 123f9b9 | 2 and 3 | 79.3 | 6,600 |
+| | | Pipelined, `clip_norm = 100` | 0c4f4ad0 | 5 to 10 | 23.4 | 22,400 |
+
+These early steps are clipped, which adds up to five bits a value. The last row is not, so it cannot be compared with the one above it.
+The int8 roofline is 73,700 tokens/s, from the rate of 15 other hosts of the same kind. With [0.75 times the tokens](../docs/internals/accuracy.md#tokens-for-equal-loss),
+as measured at 2.2M parameters, pipelined steps at 1 Gbit/s would reach an equal loss in about 0.8 of 123f9b9's time.
+
+All peers have equal checksums at every step, and the synchronous ones equal 123f9b9's. Steps 1 to 3 of the two pipelined runs with 512 sequences at 1 Gbit/s equal
+the reference, which computed no other step. [The journal](four-labs.md) has what fills a step.
+
+### target, as of d2a33e13
+
+355m and 2,048 sequences on 16 labs, 100 ms apart, each with a peer and 200 workers on 15 hosts. Commit 4b93719 under `standard`, on 256
+Zen 5 machines of 8 cores whose traffic went through tunnels that use those cores. Each precision has one run of ten steps, with a peer
+killed in step 6 and restarted 30 s later. Its lab computed nothing from then on.
+
+| | `"mixed"` | int8 |
+|---|---|---|
+| Tokens/s | 79,450 | 82,380 |
+| Share of the roofline of 174,000 | 0.46 | 0.47 |
+| Step 1, s | 133 | 66 |
+| Steps 2 and 3, s | 28.7, 26.8 | 32.0, 37.3 |
+| Steps 4 to 10, s | 24.4 to 27.7 | 20.7 to 24.6 |
+| Median step, and `plan`'s prediction with faults, s | 26.6, 26.6 | 23.4, 23.6 |
+| Useful and idle core time | 42%, 46% | 29%, 59% |
+| Mean bytes into and out of a peer, MB a step | 1,197, 972 | 1,204, 990 |
+| Killed and slowed workers | 1,397, 1,895 | 1,418, 1,923 |
+| Peak memory of a worker and of a peer, MiB | 1,684, 7,096 | 1,672, 6,553 |
+
+All 16 peers have equal checksums at every step, and step 1 equals the reference; its later steps were not computed. The roofline uses
+the mean rate of one lab's hosts, 725 tokens/s (593 to 836). Files were copied to them during a part of that measurement, so it may be
+too low. [The journal](sixteen-labs.md) has what fills a step, and the logs. The predictions were made before the run:
+
+```sh
+burstmesh plan run.toml --peers 16 --workers 200 --hosts 15 --host-cores 8 --worker-memory 2GB \
+    --worker-mbit 10000 --round-trip-ms 100 --gflops 207 --int8-gflops 303
+```
+
+That command now predicts 25.7 and 21.7 s. In six runs of `wan-local --quick` at 200 and 1,000 Mbit/s, `plan` was between 12% below
+and 7% above the mean step.
+
+### wan-local, as of d2a33e13
+
+Four labs of one host with synchronous steps under `standard`, seeds 1 to 3, alternating, on Zen 3. Other tenants disturbed the first pair.
+Both commits end with the same checksum.
+
+| Mbit/s | Mean step of 123f9b9, s | Of 44a696bc | Ratio |
+|---|---|---|---|
+| 1,000 | 2.87 / 2.52 / 2.72 | 2.46 / 2.19 / 2.13 | 1.16 / 1.15 / 1.27 |
+| 200 | 7.58 / 4.45 / 4.75 | 3.48 / 3.43 / 4.01 | 2.17 / 1.30 / 1.18 |
+
+Commit 44a696bc had one plan a step and dropped no lab. Its estimates were within 15% in five runs, and within 26% in the sixth. `plan` was between 2% below and 26% above the mean step.
+With Muon and equal peers, the delay gains 1.3x at 200 Mbit/s, and 0.95x at 1,000.
+[The journal](wan-local.md#rooflines-and-the-result) has what limits a step.
+
+```sh
+make bench SCENARIO=wan-local ARGS="--baseline-python OTHER/.venv/bin/python --seed 1 --quick --steps 8 \
+    --context-length 512 --attempt-seconds 1.3 --core-speed 0.6"
+```
+
+### hosts, as of d2a33e13
+
+One of those labs alone, with 128 sequences, at the same commit. Every step equals the reference.
+
+| Precision | Steps | Tokens/s | Of the roofline | Step 1, s | Later steps, s | Useful, idle cores | Peer in, out, MB a step |
+|---|---|---|---|---|---|---|---|
+| `"mixed"`, one run | 5 | 7,960 | 0.73 | 41 | 15.3 to 18.0 | 64%, 19% | 581, 193 |
+| int8, three runs | 6 | 9,680 / 9,240 / 9,480 | 0.89 / 0.85 / 0.87 | 39 to 44 | 11.4 to 15.9 | 52%, 32% | 560, 199 |
+
+Fault-free, uncapped DDP in bf16 reached 2,830 tokens/s in one run on hosts that were about 13% slower.
+
+With running totals, one local host of 8 cores sent its peer 427 MB a step for 32 sequences from step 3 on, instead of 1,584. It spent 0.58 CPU-seconds a shard outside its attempts,
+instead of 0.78. That is [one run each](running-totals.md), in int8 with `gradient_resolution = 4`, on a loaded Zen 5.
+
+### pool and outbound, as of d2a33e13
+
+Zen 3 under `standard`, with `--steps 2 --warmup-steps 1 --step-seconds 50`. `pool` has three alternating rounds, with seeds 1 to 3.
+The runs of commit cae94c8 equal the reference; those of 5307996 were not compared with it.
+
+| Run | Tokens/s | Slowest step, s | Peer in, MB a step | Out | Worker CPU s a shard |
+|---|---|---|---|---|---|
+| `pool`, commit 5307996 | 2,660 / 2,600 / 2,710 | 51 / 51 / 49 | 50 | 62 to 68 | 6.1 to 6.2 |
+| `pool`, commit cae94c8 | 2,190 / 2,210 / 2,470 | 65 / 66 / 56 | 112 / 59 / 57 | 15 to 18 | 6.6 to 6.8 |
+| `outbound`, commit cae94c8, seed 3 | 2,730 | 48 | 57 | 19 | 6.2 |
+
+The peer received 0.94, 0.49 and 0.48 fp32 gradients (target 0.5). Transfers took 14% of the workers' CPU time, and 39 to 47% in a
+smaller pool on Zen 5 (target 25%).
+
+From commit 31e0be0 on, only `--workers 50 --sequences 32 --steps 7 --step-seconds 13` has run, at the same time as 5307996 on a loaded Zen 5, without the reference.
+Seeds 1 to 3 gave 2,800 / 2,250 / 2,350 tokens/s against 3,180 / 2,930 / 2,830. [Deltas, hashes and throttled relays](lone-workers.md#after-canaries) are the loss.
+
+### box, as of d2a33e13
+
+30m on a quiet Zen 3, without faults, in three alternating rounds of `--steps 3 --warmup-steps 1`. DDP computes in fp32, since this CPU
+has no bf16 instructions. The runs of commit 4b93719 equal the reference; those of b4e17e2 were not compared with it.
+
+| | Tokens/s | Median / DDP |
+|---|---|---|
+| Commit b4e17e2, `"mixed"` | 4,800 / 4,700 / 4,950 | 0.80 |
+| Commit 4b93719, `"mixed"` | 4,980 / 5,000 / 4,920 | 0.82 |
+| Commit 4b93719, int8 | 10,150 / 9,950 / 10,020 | 1.66 |
+| DDP, compiled, 28 processes | 5,490 / 6,040 / 6,050 | |
+
+Commit 31e0be0 ran with `--precision int8 --steps 10 --warmup-steps 3` on another 32-core EPYC without bf16 instructions, alternating with DDP, and without the reference. It had
+8,870 / 8,560 / 9,510 tokens/s, and DDP 5,460 / 5,470 / 5,770: 1.62x.
+
+### full-size, as of d2a33e13
+
+One run at commit 4b93719 with `--steps 3 --seed 3`, on a Zen 5 beside other load. Both parts equal the reference.
+
+| Worker cap | Kills | Worker peak, MiB | Peer peak, MiB | Steps, s |
+|---|---|---|---|---|
+| 2 GB | 4 | 1,665 | 6,226 | 12.5 to 19.4 |
+| 768 MiB | 5 | 586 | 6,006 | 26.9 to 31.8 |
+
+### Fault runs, as of d2a33e13
+
+The six workloads of [the independent check](../docs/internals/fault-testing.md#the-independent-check) ran at commit 4b93719, with small models on ten
+shared cores. They committed 1,471 steps through 482 faults, with no violation.
+
+### Since these measurements, as of d2a33e13
+
+| Measurement | Result |
+|---|---|
+| Fault-free `box` at 8943164, whose pools did not stream their sums, in three alternating rounds of `--steps 4 --warmup-steps 1` on a quiet 32-core EPYC | 0.94, 0.93 and 1.02 times the tokens a second of commit ce3ffbc |
+| With canaries and the verifier: one peer with three local workers on a loaded machine, 4 layers of width 128 and 32 shards, alternating | 34,771, 39,922 and 40,595 tokens/s. Commit 123f9b9 had 38,751, 35,189 and 40,919 |
+| The same peer with 355M parameters and 3 shards: peak resident memory | 7.8 GB, and 0.8 GB more for its verifier. Together they exceed the 8 GB of `full-size` |

@@ -81,3 +81,28 @@ The same set-up then checks each group of changes, since one machine shows neith
 ## A fourth question: what do the changes gain on four whole labs?
 
 The targets are ratios to commit 123f9b9 on the same 64 machines, at both rates. No smaller set-up has four whole pools.
+
+### The final comparison
+
+The machines had only AVX2 this time, so a shard took 26 CPU-seconds instead of 6, and the hosts set the pace. Commit 1819737c, 512 sequences, one run each, in the order pipelined, 123f9b9, synchronous at 1 Gbit/s,
+and then 123f9b9, synchronous, pipelined at 200 Mbit/s. Three alternating rounds did not fit the core-hours. The time limits left few steps.
+
+| Mbit/s | Run | Steps, s | Mean of the bold steps | Speed | Useful, idle cores | Into a peer, MB a step |
+|---|---|---|---|---|---|---|
+| 1,000 | 123f9b9 | 91, **55, 52, 52** | 53.4 | 1 | 57%, 34% | 1,348 |
+| | Synchronous | 78, **51, 35, 51** | 45.9 | 1.16 | 63%, 29% | 1,291 |
+| | Pipelined | 104, 41, 51, 41, **38, 33, 36, 31** | 34.4 | 1.55 | 80%, 3% | 1,028 |
+| 200 | 123f9b9 | 137, **85, 79** | 81.6 | 1 | 39%, 54% | 1,442 |
+| | Synchronous | 98, **53, 46, 50** | 49.8 | 1.64 | 58%, 33% | 1,335 |
+| | Pipelined | 91, 49, 49, **41, 49, 26, 41** | 39.4 | 2.07 | 71%, 10% | 1,103 |
+
+With 0.75 times the tokens, the time to an equal loss is 0.48 and 0.36 of 123f9b9's.
+
+**Why the targets are missed.** They assumed that 123f9b9 uses a quarter of the cores. Here it used 57% and 39%, and a shard's own time has fallen by only a tenth. So even with every core useful, the ratios would be 1.9 and 2.9.
+On Zen 5, 123f9b9 took 23.3 s, and 2.5x needs a latency of 18.6 s for each step. With 15, 3, 3 and 3 hosts on Zen 5, the mean step was 17.1 s at cc6e0574, from 27.0 at d2a33e13, on different machines.
+Its latency was about 30 s: 10 to 14 for weights and attempts, 3 for the pool's sum, 12 to 17 for the exchange, and the evaluation. Four whole Zen 5 labs have not run the later changes, nor has a batch of 1,024.
+
+The synchronous steps of 51 s each had one host that had become a third slower. Its attempts ended 10 to 15 s after the others, and did not move.
+
+**A wrong guess.** After the profile I argued that keeping the GIL for TLS records could gain little, since they had only 18% of its samples. [It was the largest gain on the peer's links](gil-convoy.md).
+I also ran two variants before I had checked the machines' CPU. They were Zen 3, so the runs could not tell the variants apart.

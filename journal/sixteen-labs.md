@@ -3,7 +3,7 @@
 ## The problem
 
 The goals for `target` were 110,000 tokens/s in `"mixed"` and 150,000 with int8. Commit b4e17e2 had 62,100. Commit 4b93719 reached
-**79,450 and 82,380** ([figures](../docs/benchmarks.md#target)), in one run each. Its hosts were 19% faster than those of the earlier run,
+**79,450 and 82,380** ([figures](earlier-figures.md#target-as-of-d2a33e13)), in one run each. Its hosts were 19% faster than those of the earlier run,
 so the share of the roofline rose only from 0.43 to 0.46. The gaps became even, and no healthy lab was left out after step 2.
 
 `sixteen-labs.tar.xz` has every peer's log, commits and timeline. Unpack it and run

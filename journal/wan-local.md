@@ -64,7 +64,7 @@ ticks, which then sees a burst of acknowledgements. The real optimizer times gav
 | The interface's 61 MB | 1.0 |
 | The slowest peer's event thread, at the mean peer's 0.46 CPU-seconds (0.25 with one host and no faults) | 5.8 (3.2); it owns fewer chunks |
 
-At commit 89ea55f the mean step is 1.07 times shorter than 123f9b9's at 1,000 Mbit/s, and 1.64 times at 200 ([figures](../docs/benchmarks.md#wan-local)). The goals
+At commit 89ea55f the mean step is 1.07 times shorter than 123f9b9's at 1,000 Mbit/s, and 1.64 times at 200 ([figures](../docs/benchmarks.md#one-machine)). The goals
 were 1.4 and 1.7. No quiet Zen 5 was available, and the load was 90 to 130. 123f9b9's first two means at 1,000 are between complete gradients, not commits,
 since those runs ended in a call of `plan` with a newer option. What remains, by the timelines:
 
