@@ -59,3 +59,15 @@ task has four shards, so samples are 3.6% of the work instead of 1%. That was ke
 
 BLAKE3 was 4.4% of a worker's time, since a task hashed each stage after every shard. It now does so once. That gain was not timed by itself. On another machine of the type,
 `box` then had 8,869 / 8,557 / 9,510, and DDP 5,460 / 5,472 / 5,773: **1.62x, short of 1.8x.** On Zen 5 the kernels are 78% of a worker's time, and Python 7%.
+
+## At commit 658511e8
+
+int8 on an otherwise idle 32-core EPYC without bf16 instructions, in three alternating rounds of three or four measured steps. The reference was not run.
+
+| | Tokens/s | Over DDP | Goal |
+|---|---|---|---|
+| DDP | 5,668, 5,577, 5,306 | | |
+| Synchronous | 9,510, 9,787, 9,285 | 1.68, 1.75, 1.75 | 1.8 |
+| `gradient_delay = 1` | 10,070, 9,190, 8,944 | 1.78, 1.65, 1.69 | 2.2 |
+
+112 shards of 1.44 to 1.64 CPU-seconds fill the 28 cores for the whole step, so the delay has nothing to hide.
