@@ -125,6 +125,12 @@ def test_a_peer_gives_up_checkpoints_for_spill_files_only_if_that_is_enough(tmp_
     assert list_sizes() == old_sizes
     permanent_sizes = list_sizes("permanent-*")
     limit_disk(max(permanent_sizes.values()))
+    run_text = (run_path := directory / "run.toml").read_text()
+    run_path.write_text(re.sub(r"layers = \d+", "layers = 1", run_text))
+    with pytest.raises(InputError, match=r"holds another run: .*model\.layers"):
+        OpenedPeer(directory, PeerOptions(memory_bytes=find_smallest_budget(directory)))
+    assert list_sizes() == old_sizes
+    run_path.write_text(run_text)
     assert OpenedPeer(directory, options).stored.restored.head.step == 12
     assert sum(list_sizes().values()) < sum(old_sizes.values())
     assert list_sizes("permanent-*").items() >= permanent_sizes.items()

@@ -14,7 +14,11 @@ from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import format_size
 from burstmesh.directory import memory_budget
 from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.startup import retry_disk_operation
+from burstmesh.directory.startup import (
+    compute_identity_fields,
+    open_stored_corpus,
+    retry_disk_operation,
+)
 from burstmesh.errors import InputError
 from burstmesh.launch.host_plan import count_versions
 from burstmesh.memory import SLAB_BYTES
@@ -75,7 +79,8 @@ class PeerBudget:
         with contextlib.suppress(InputError, OSError):  # Recovery reports or repairs that.
             committed = replace(run, amendments=read_committed_amendments(directory).amendments)
         known = {(a.from_step, a.model) for a in committed.amendments}
-        steps = [a.from_step for a in run.amendments if (a.from_step, a.model) not in known]
+        model_amendments = [a for a in run.amendments if a.model]
+        steps = [a.from_step for a in model_amendments if (a.from_step, a.model) not in known]
         # The longest context is first, so that an error names a budget that is enough for all.
         steps = sorted([0, *steps], key=lambda step: -run.get_settings(step).model.context_length)
         sizings = [self._size_model(run, step) for step in steps]
@@ -162,6 +167,9 @@ class PeerBudget:
     def _remove_files(self, needed_bytes: int) -> None:
         if found := find_data(self._directory):
             directory, identity = found
+            # With the layout of another run, every snapshot would seem corrupt.
+            corpus = open_stored_corpus(self._run, self._directory, may_lag=self._member_count > 1)
+            compute_identity_fields(self._run, self._directory, corpus, step=1)
             store = Store(
                 directory,
                 identity.run,
