@@ -96,6 +96,29 @@ def test_a_first_assignment_of_few_chunks_is_no_reference_for_the_others(
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
+@pytest.mark.parametrize(("host_count", "healthy_step_count"), [(1, 1), (3, 1), (3, 0)])
+def test_the_only_term_of_an_unused_chunk_does_not_set_its_own_limit(
+    host_count, healthy_step_count
+):
+    simulated = create_pool(host_count, [1] * host_count)
+    model, unused_chunk = simulated.scaled_model, simulated.pool.context.chunks[-1]
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda run, step, chunk, *arguments: (
+        compute_sum(run, step, chunk, *arguments) * (chunk.index != unused_chunk.index)
+    )
+    for _ in range(healthy_step_count):
+        simulated.run_step()
+
+    def corrupt_values(values):
+        values[0] ^= 0 if values.any() else 1 << 30
+
+    faulty = simulated.machines[0]
+    simulated.corruptions[faulty] = corrupt_values
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])
+    assert simulated.counters["audit_mismatch"]
+
+
 def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():
     simulated = create_pool(2, [])
     containers = [simulated.add_machine(1, Host(name, "boot-1")) for name in ("first", "second")]

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
 from operator import attrgetter
+from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -74,11 +75,17 @@ class _AssignmentAudits:
     """Faulty hosts could set the medians, so the totals wait for an audit of the largest terms."""
 
     def update_outliers(self, audits: Iterable[Audit]) -> None:
-        """Compare the whole norms of complete results."""
+        """Compare the whole norms of complete results.
+
+        One wrong term can be the median of a sparse chunk, so the median whole norm is a limit too.
+        """
         get_limits = cache(self.norms.get_whole_limits)
+        norms = [norm for audit in self.audits.values() if (norm := audit.terms.gradient_norm)]
+        max_norm = OUTLIER_FACTOR * median_low(norms or [0.0])
         for audit in audits:
             terms = audit.terms
             loss_limit, gradient_limit = get_limits(terms.chunks)
+            gradient_limit = min(gradient_limit, max_norm)
             audit.is_outlier = terms.loss_norm > loss_limit or terms.gradient_norm > gradient_limit
 
 

@@ -47,8 +47,13 @@ class NormReference:
             self._previous_medians[gradient_index] = max(previous, terms[gradient_index].norm)
 
     def get_whole_limits(self, chunks: int) -> tuple[float, float]:
-        """Return the limits on the loss (chunk 0) and on the norm of the other `chunks`."""
-        gradient_norm = math.hypot(*map(self._get_reference, iterate_bits(chunks & ~1)))
+        """Return the limits on the loss (chunk 0) and on the norm of the other `chunks`.
+
+        A chunk that has been 0 so far adds nothing, since one wrong term may be its median.
+        """
+        indices = list(iterate_bits(chunks & ~1))
+        known_indices = [index for index in indices if index in self._previous_medians]
+        gradient_norm = math.hypot(*map(self._get_reference, known_indices or indices))
         return OUTLIER_FACTOR * self._get_reference(0), OUTLIER_FACTOR * gradient_norm
 
     def _get_reference(self, gradient_index: int) -> float:
