@@ -6,4 +6,5 @@
 - **Fix.** Only a result with a nonzero gradient, or a nonzero loss for held-out shards, confirms a machine.
 - **First attempt.** It still sampled such tasks, since a host that returns only zeros must not escape. The oldest host then took the verifier again and again:
   a tester (a model) saw exclusions after 11 to 48 steps with 6 hosts. A task is now skipped if the peer's own tokens have no target, and its loss is 0.
+- **The first step** after a start trusts the median of its hosts, which one host sets if only its shards have targets. Such a step now audits its largest terms.
 - **Test.** `tests/pool/test_tasks_without_targets.py`.

@@ -82,3 +82,11 @@ def test_no_sample_is_spent_on_a_task_whose_tokens_have_no_targets(monkeypatch):
     for _ in range(4):
         simulated.run_step()
     assert simulated.counters["verification"]
+
+
+def test_the_only_task_with_targets_is_audited_in_the_first_step(monkeypatch):
+    """The tokens of the simulator have no mask, so the last shard stands for such a task."""
+    simulated = PilotPool(3, [1, 1, 1])
+    monkeypatch.setattr(auditor, "has_targets", lambda rows, _: rows[-1, 1] == 2)
+    simulated.run_step()
+    assert simulated.counters["verification"] or simulated.counters["audit"]

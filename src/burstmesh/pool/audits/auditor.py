@@ -185,7 +185,9 @@ class Auditor:
         if is_first:
             state.norms = self._shared.norms.create_reference(assignment.step)
             has_reference = self._shared.norms.has_gradient_norms(assignment.step)
-            state.lacks_reference = self._step.generation > 1 and not has_reference
+            state.lacks_reference = not has_reference and (
+                self._step.generation > 1 or self._has_empty_shard(assignment)
+            )
         assignment.totals[gradient_index] = total.get_checked()
         assignment.incomplete &= ~(1 << gradient_index)
         self._add_terms(assignment, gradient_index, decode_terms(total.terms))
@@ -404,6 +406,11 @@ class Auditor:
             if not self._find_reason(audit):
                 audit.generation, self._shared.sample = self._weights.copy_weights(), audit
                 self._shared.sample_auditor = self
+
+    def _has_empty_shard(self, assignment: Assignment) -> bool:
+        """Shards without targets have no norm, so a minority of the hosts may set the median."""
+        context_length = self._context.model.context_length
+        return not all(has_targets(row[None], context_length) for row in assignment.tokens)
 
     def _is_worth_sampling(self, audit: Audit) -> bool:
         """A task without targets confirms nothing. Zeros may be wrong, so its tokens decide."""
