@@ -400,3 +400,8 @@ shared cores. They committed 1,471 steps through 482 faults, with no violation.
 | Fault-free `box` at 8943164, whose pools did not stream their sums, in three alternating rounds of `--steps 4 --warmup-steps 1` on a quiet 32-core EPYC | 0.94, 0.93 and 1.02 times the tokens a second of commit ce3ffbc |
 | With canaries and the verifier: one peer with three local workers on a loaded machine, 4 layers of width 128 and 32 shards, alternating | 34,771, 39,922 and 40,595 tokens/s. Commit 123f9b9 had 38,751, 35,189 and 40,919 |
 | The same peer with 355M parameters and 3 shards: peak resident memory | 7.8 GB, and 0.8 GB more for its verifier. Together they exceed the 8 GB of `full-size` |
+
+## A worker's start
+
+`engine --models 30m`, three alternating runs of two starts on a quiet AVX2 machine: commit 123f9b9 was ready in 0.22 to 0.34 s with 50 to 52 MB, and 8cf295c9 in 0.44 to 0.64 s with 82 to 87 MB.
+The imports differ by 2 MB. The canary that a worker computes at its start is the likely cause, and was not timed by itself.
