@@ -137,6 +137,7 @@ A model that had written none of these changes ran each lost case again.
 | All pools must compute within 1 s; a slower step 2 for 24 labs; a bit flip in every chunk during an evaluation | As strict: each establishes a state that the test had reached by chance |
 | A start on a full disk now waits for the last snapshot before the stop | As strict, for the same reason. Without that snapshot, all removable files are smaller than the log's copy |
 | The xfail for a killed relay passes, since the simulated links now have a standby and redial at once | Accepted: its limit is the same. It now tests only the plans. test_relay.py tests the real standby links |
+| The promise check accepts a `KeyboardInterrupt` traceback as a process's only output, and counts no TensorBoard files | Looser, but accepted: Python prints it for a SIGINT before the program has a handler, and each start writes one such file. Any other traceback fails, and the files' bytes count |
 | A bit now flips as the evaluation begins, instead of at the previous commit, where the unhindered check of another pass could find it first | As strict: the assertions are the same, and 12 of 12 seeds reach their state |
 
 ## Reproduction scripts and the tests that replace them
