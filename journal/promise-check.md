@@ -60,20 +60,24 @@ It fails unless the checker names that promise each time. It rejected every chan
 
 On three cores of a Zen 3 machine with load averages of 20 to 350, often beside a second run.
 
-| | Check, seed 21 | Soak, seed 11 |
-|---|---|---|
-| Commit | 83d37cd4 | 2b94beed |
-| Time with faults; steps | 7 minutes; 591 | 62 minutes; 8,691 |
-| Stops of peers, relays and pilots, the final ones included: SIGKILL, SIGTERM, SIGINT | 26, 20, 1 | 363, 63, 56 |
-| Pauses of peers and of the relay | 3 | 189 |
-| Signals to workers and supervisors | 12 | 603 |
-| Damaged disks, of which wiped and restored; full disks | 13, 4, 2; 2 | 189, 25, 24; 64 |
-| Splits, partial cuts, and losses of two or all relays | 4 | 48 |
-| Rounds of stalled, throttled, corrupted or reset links, or of random bytes | 6 | 132 |
-| Changes of members; lists of amendments; restarts of all without workers | 3; 1; 2 | 12; 6; 1 |
-| Checksums compared; exports | 5,343; 1 | 62,609; 40 |
-| Replies to `status`: all, with two planned steps, with a member as relay, with the standalone one | 2,808, 2,549, 1,107, 1,402 | 27,068, 25,102, 11,641, 7,183 |
-| Reported violations | 0 | 11, all [errors of the driver](#wrong-guesses-and-mistakes-in-the-driver) |
+| | Check, seed 21 | Soak, seed 11 | Soak, seed 12 | **Last check**, seed 22 |
+|---|---|---|---|---|
+| Commit | 83d37cd4 | 2b94beed | 4fc80731 | 6671c62d |
+| Minutes with faults; steps | 7; 591 | 62; 8,691 | 60.5; 7,601 | 8; 1,005 |
+| Stops of peers, relays and pilots, the final ones included: SIGKILL, SIGTERM, SIGINT | 26, 20, 1 | 363, 63, 56 | 378, 59, 55 | 50, 33, 7 |
+| Pauses of peers and of the relay | 3 | 189 | 204 | 3 |
+| Signals to workers and supervisors | 12 | 603 | 608 | 49 |
+| Damaged disks, of which wiped and restored; full disks | 13, 4, 2; 2 | 189, 25, 24; 64 | 197, 18, 20; 54 | 27, 5, 5; 4 |
+| Splits, partial cuts, cuts of 75 s, and losses of two or all relays | 4 | 48 | 49 | 6 |
+| Rounds of stalled, throttled, corrupted or reset links, or of random bytes | 6 | 132 | 202 | 25 |
+| Changes of members; lists of amendments; restarts of all without workers | 3; 1; 2 | 12; 6; 1 | 12; 6; 1 | 6; 1; 4 |
+| Checksums compared; exports | 5,343; 1 | 62,609; 40 | 57,466; 39 | 7,931; 6 |
+| Replies to `status`; those with two planned steps | 2,808; 2,549 | 27,068; 25,102 | 26,880; 25,025 | 3,628; 3,270 |
+| Those with a member as relay; with the standalone one | 1,107; 1,402 | 11,641; 7,183 | 11,469; 7,530 | 1,392; 1,277 |
+| Reported violations | 0 | 11 | 8 | **0** |
+
+The soaks' 19 reports are two [errors of the driver](#wrong-guesses-and-mistakes-in-the-driver). A third soak, at cc40c54a with those fixed, ended after 47 minutes with another one.
+So no soak of an hour has exited with 0, and none ran at the last commit.
 
 **Verdict: no checksum, loss or export differed from the reference's, no step was lost, no minority committed, and no cap was exceeded.**
 The largest worker of the first soak peaked at 53 MiB, and its longest time without a commit was 22 s.
@@ -88,7 +92,8 @@ Two peers, the relay and the pilot ran for that whole soak. These are the median
 | The relay | 42.0, 42.1 | 18, 18 | 1, 1 | | |
 | The pilot | 34.9, 34.9 | 16, 16 | 5, 5 | | |
 
-The records take 2.4 KiB a step. A peer's memory rose in a few jumps, which became rarer. An hour cannot tell that from a leak of under 1 KiB a step.
+The records take 2.4 KiB a step. A peer's memory rose in a few jumps, which became rarer. In the second soak the two peers gained 2.5 and 1.9 MiB in 4,276 steps, and no descriptor or thread.
+An hour cannot tell that from a leak of under 1 KiB a step.
 
 ## Finding
 
@@ -120,7 +125,9 @@ The second column's cause was not isolated. Muon enlarges the small singular val
 - The first amendments changed the context length of a source of chats. `amend` and `reference` refuse that, as documented.
 - The first limit on a directory's files counted `timeline/`, which fills for 200 steps. Its bytes still count.
 - It also counted TensorBoard's files, of which each start writes one. So it reported three peers that had restarted about 80 times.
-- The driver ran as a shell's background job, which ignores SIGINT, and its peers inherited that until their imports had ended. Eight SIGINTs, all within 1.5 s of a start,
+- The driver ran as a shell's background job, which ignores SIGINT, and its peers inherited that until their imports had ended. Eight SIGINTs of the first soak, all within 1.5 s of a start,
   therefore did nothing. Of five early signals, four were lost with an ignored SIGINT, and none with the default. The driver now restores the default.
-  Without these two kinds of events, the first soak's record has no violation, and all its tampered copies are rejected.
+  Without these two kinds of events, the first two soaks' records have no violation, and all their tampered copies are rejected.
 - With the default restored, such an early SIGINT prints Python's `KeyboardInterrupt` traceback. The manual promises nothing else. The checker now accepts that as a process's only output.
+- The third soak restored the `data/` of a wiped peer that had not yet created one, and the driver raised an exception. That is not fixed:
+  `damage_disk` should accept a missing directory. The record lacks the final logs, but its 43,865 checksums of 5,767 steps equal those of `reference` at 6671c62d.
