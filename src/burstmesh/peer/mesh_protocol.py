@@ -17,7 +17,7 @@ from burstmesh.storage.identity import RunIdentity
 from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.training.record import hash_bytes
 
-MESH_PROTOCOL_VERSION = 5
+MESH_PROTOCOL_VERSION = 6
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 

@@ -554,5 +554,5 @@ POOL_PROTOCOL = WireProtocol(
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
     avoids_bbr=True,
-    fields={"pool_protocol_version": "8", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "9", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip
