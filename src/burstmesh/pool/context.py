@@ -12,6 +12,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import StepId
+from burstmesh.training.record import hash_bytes
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import CpuSet, Host, Registration, Report
 
@@ -58,8 +59,16 @@ class PoolContext:
     """Only `Pool` assigns the attributes, except that `PlanFallback` replaces `plan`."""
 
     def __init__(
-        self, runtime: Runtime, run: RunConfig, layout: Layout, plan: MemoryPlan, config: PoolConfig
+        self,
+        runtime: Runtime,
+        run: RunConfig,
+        layout: Layout,
+        plan: MemoryPlan,
+        config: PoolConfig,
+        peer_beacon: str,
     ) -> None:
+        self.session_id = hash_bytes(peer_beacon.encode()).hex()[:32]
+        """Unique to this process, as its beacon is. Generations and ids repeat in every session."""
         self.runtime = runtime
         self.run = run
         self.layout = layout
@@ -98,6 +107,11 @@ class PoolContext:
 
     def create_id(self) -> int:
         return next(self._ids)
+
+    def create_launch_id(self, prefix: str, counter_name: str) -> str:
+        """Count a launch. Its id names the session, since a queued job can outlast the peer."""
+        self.counters[counter_name] += 1
+        return f"{prefix}{self.session_id[:10]}-{self.counters[counter_name]}"
 
     def record_event(
         self, name: str, worker: Worker | None = None, step: int | None = None, **fields: Any

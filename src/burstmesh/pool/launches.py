@@ -94,10 +94,9 @@ class Launches:
         self.launch_workers()
 
     def launch_workers(self) -> None:
-        counters, limit = self._context.counters, self._get_limit()
+        limit = self._get_limit()
         while self._launcher and len(self._launched) < limit and not self._backoff_timer:
-            counters["launch"] += 1
-            worker_id = f"{ID_PREFIX}{counters['launch']}"
+            worker_id = self._context.create_launch_id(ID_PREFIX, "launch")
             self._launched[worker_id] = self.pending[worker_id] = self._context.runtime.get_time()
             if self._next_timeouts_s:
                 self._timeouts_s[worker_id] = self._next_timeouts_s.popleft()

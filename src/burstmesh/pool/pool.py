@@ -78,7 +78,9 @@ class Pool:
         peer_compute: PeerCompute,
         evidence_storage: EvidenceStorage | None = None,
     ) -> None:
-        context = self.context = PoolContext(runtime, run, layout, memory_plan, pool_config)
+        context = self.context = PoolContext(
+            runtime, run, layout, memory_plan, pool_config, shared_memory.beacon
+        )
         self._listener = listener
         self._prepare_model = peer_compute.prepare_model
         self.manager = manager = WorkerManager(

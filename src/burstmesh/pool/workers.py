@@ -110,7 +110,8 @@ class WorkerManager:
     def build_setup(self) -> Setup:
         run, beacons = self._context.run.get_settings(0), (self._peer_memory.beacon,)
         run = replace(run, model=self._context.model)
-        return Setup(run, self._context.plan, self._factory_digest, beacons, self._function_sample)
+        fields = (self._context.plan, self._factory_digest, beacons, self._function_sample)
+        return Setup(self._context.session_id, run, *fields)
 
     def handle_registration(
         self,

@@ -1,12 +1,8 @@
 """A worker's outbound links, opened on demand and shared by all users of an address."""
 
 from collections.abc import Callable
-from typing import TypeAlias
 
-from burstmesh.runtime import Link, LinkHandler, Runtime
-
-Connect: TypeAlias = Callable[[str, LinkHandler], Link]
-"""Starts one attempt to open a link to a worker's address."""
+from burstmesh.runtime import Link, Runtime
 
 _REDIAL_DELAY_S = 0.25
 _MAX_UNUSED_GENERATIONS = 4

@@ -3,9 +3,13 @@
 Control messages carry whole states with sequence numbers, or sets that only grow, so neither
 reordering nor duplication changes their effect. A generation numbers the weights that a pool has
 published. Attempts emit their sums in the order of the gradient indices. All ids come from one
-counter and are never reused. The address None stands for the peer.
+counter. The address None stands for the peer.
+
+Generations and ids are unique only within a session, which is one process of one peer. A worker
+has one link to its peer for life, and its links to other workers name the session.
 """
 
+import dataclasses
 from typing import Annotated, Literal, TypeAlias
 
 import msgspec
@@ -112,6 +116,7 @@ class WeightDigests(Record, frozen=True):
 
 
 class Setup(Message, frozen=True):
+    session_id: Name
     run: RunConfig
     plan: MemoryPlan
     factory_digest: str | None = None
@@ -556,3 +561,9 @@ POOL_PROTOCOL = WireProtocol(
     avoids_bbr=True,
     fields={"pool_protocol_version": "9", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip
+
+
+def create_session_protocol(session_id: str) -> WireProtocol:
+    """Return the protocol of the links between the workers of one session."""
+    fields = {**POOL_PROTOCOL.fields, "session_id": session_id}
+    return dataclasses.replace(POOL_PROTOCOL, fields=fields)

@@ -178,15 +178,15 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             role in (roles.MAPPING_ROLE, roles.REDUCER_ROLE),
         )
 
-    session = WorkerSession(
+    session: WorkerSession = WorkerSession(
         runtime,
-        lambda to, handler: transport.connect(to, Identity("worker", ""), POOL_PROTOCOL, handler),
+        lambda to, protocol: transport.connect(to, Identity("worker", ""), protocol, session),
+        lambda protocol: transport.serve("worker", protocol, session),
         create_registration,
         load_engine,
         refusals.put_nowait,
     )
     runtime.event_listeners.append(handle_event)
-    transport.serve("worker", POOL_PROTOCOL, session)
     peer = Identity("member", credential.peer_name)
     if status.is_enabled:
         runtime.call_later(0 if restarter.is_restarted else HEARTBEAT_INTERVAL_S, print_heartbeat)

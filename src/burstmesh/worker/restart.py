@@ -1,7 +1,7 @@
 """Restarts a pilot's worker in place when it has lost its peer, and keeps its weights.
 
-Only the descriptor of the weights' segment outlasts the `exec`, so no sum, link or id of the old
-peer can reach the new one. A chunk counts only if it has the digest that the new peer names.
+Only the descriptor of the weights' segment outlasts the `exec`, so the worker keeps no sum, link or
+id of the old session. A chunk counts only if it has the digest that the new peer names.
 """
 
 import asyncio

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
+from burstmesh.net.frames import WireProtocol
 from burstmesh.runtime import Buffer, Link, Runtime
-from burstmesh.transfer.connections import Connect
-from burstmesh.transfer.messages import Registration, Rejection, Setup
+from burstmesh.transfer.messages import Registration, Rejection, Setup, create_session_protocol
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
@@ -19,12 +19,17 @@ class WorkerSession:
 
     The caller dials the peer with this handler and sets `peer_link`. `create_registration` is
     called once that link is open. `on_exit` receives the peer's reason for a refusal, or None.
+
+    `connect` dials another worker's address, and `serve` starts to accept other workers. Both pass
+    their links to this handler. Their protocol names the session, so nothing arrives from a worker
+    of another peer, or of this peer's previous process.
     """
 
     def __init__(
         self,
         runtime: Runtime,
-        connect: Connect,
+        connect: Callable[[str, WireProtocol], Link],
+        serve: Callable[[WireProtocol], None],
         create_registration: Callable[[], Registration],
         load_engine: LoadEngine,
         on_exit: Callable[[str | None], None],
@@ -36,6 +41,7 @@ class WorkerSession:
         self.has_connected = False
         self._runtime = runtime
         self._connect = connect
+        self._serve = serve
         self._create_registration = create_registration
         self._load_engine = load_engine
         self._on_exit = on_exit
@@ -91,6 +97,8 @@ class WorkerSession:
             if link is self.peer_link:
                 self._runtime.record_event("ready", 0)
                 self.store = store
+                protocol = create_session_protocol(setup.session_id)
+                self._serve(protocol)
                 if setup.cached_stripe and beacon not in setup.beacons[:1]:  # That is the peer's.
                     store.segments.allocate_own(self._runtime)
                 self.worker = WorkerStateMachine(
@@ -99,7 +107,7 @@ class WorkerSession:
                     resources,
                     store,
                     link,
-                    lambda to: self._connect(to, self),
+                    lambda to: self._connect(to, protocol),
                     canaries,
                 )
 

@@ -174,8 +174,7 @@ class Verifier:
             if now < self._launch_at:
                 self._timer.schedule(self._launch_at - now)
                 return
-            context.counters["verifier_launch"] += 1
-            self.worker_id = f"{VERIFIER_ID_PREFIX}{context.counters['verifier_launch']}"
+            self.worker_id = context.create_launch_id(VERIFIER_ID_PREFIX, "verifier_launch")
             self._advanced_at = now
             self._launcher.launch(self.worker_id)
         if not self.worker_id:

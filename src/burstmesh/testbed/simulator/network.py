@@ -6,7 +6,7 @@ be given a Disorder, under which its messages are lost, repeated and reordered.
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -110,7 +110,17 @@ class SimulatedHost:
         self.on_send: Callable[[Any], None] = lambda message: None
         self.services: dict[str, LinkHandler] = {}
         """The handler of each protocol's inbound links."""
+        self.handshake_fields: dict[str, Mapping[str, str]] = {}
+        """By protocol name, those that an inbound link must have. See `serve`."""
         self.links: dict[SimulatedLink, None] = {}
+
+    def serve(self, protocol: WireProtocol, handler: LinkHandler) -> None:
+        self.services[protocol.name] = handler
+        self.handshake_fields[protocol.name] = protocol.fields
+
+    def accepts_protocol(self, protocol: WireProtocol) -> bool:
+        fields = self.handshake_fields.get(protocol.name, protocol.fields)
+        return protocol.name in self.services and fields == protocol.fields
 
     def listen(self, address: str) -> None:
         self.network.listeners[address] = self
@@ -265,6 +275,9 @@ class SimulatedLink:
             target.handle_note(host.create_note(target.identity.name))
             host.handle_note(target.create_note(host.identity.name))
             self.abort("refused: the versions differ")
+        elif not target.accepts_protocol(self._protocol):
+            self._world.counters["handshake_refusal"] += 1
+            self.abort("refused: the handshake fields differ")
         else:
             handler = target.services[self._protocol.name]
             other = network.create_link(target, host.identity, self._protocol, handler)

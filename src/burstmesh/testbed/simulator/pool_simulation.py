@@ -64,6 +64,22 @@ class PoolSimulation:
         self.allows_wrong_sum: Callable[[int], bool] = lambda step: False
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
+        self._generator = np.random.default_rng(seed)
+        self._peer_settings = (config, profile, peer_megabits_per_s, evidence_storage)
+        self._start_peer()
+
+    def restart_peer(self, stale_workers: Collection[SimulatedWorker]) -> None:
+        """Replace the peer's process. `stale_workers` notice that only by their links' timeout."""
+        self.world.record_event("fault:peer_restart")
+        self.host.stop(resets_links=False)
+        for worker in [w for w in self.launcher.workers.values() if w not in stale_workers]:
+            worker.stop("killed")
+        self.is_held = False
+        self._start_peer()
+
+    def _start_peer(self) -> None:
+        scaled_model = self.scaled_model
+        config, profile, peer_megabits_per_s, evidence_storage = self._peer_settings
         self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
         rate = scaled_model.scale_rate(peer_megabits_per_s)
         self.host = SimulatedHost(
@@ -85,7 +101,6 @@ class PoolSimulation:
         )
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")
-        self._generator = np.random.default_rng(seed)
 
     @property
     def step_id(self) -> StepId:

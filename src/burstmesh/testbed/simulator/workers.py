@@ -1,5 +1,6 @@
 """Simulated worker processes around the real WorkerSession, and their launcher."""
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Callable
@@ -79,6 +80,8 @@ class SimulatedLauncher:
         self.workers: dict[str, SimulatedWorker] = {}
         self.machines: list[Machine] = []
         self.refuses_launches = False
+        self.ports = itertools.count()
+        """As with fixed ports, the workers of the peer's next process get the same addresses."""
         self.on_message: Callable[[SimulatedWorker, Link, Any], None] = lambda *_: None
         """Called after a worker has handled a message, so that a fault can occur there."""
         self.on_start: Callable[[SimulatedWorker], None] = lambda _: None
@@ -99,6 +102,7 @@ class SimulatedLauncher:
         profile = replace(self.profile, workers_per_machine=0, aggregator_count=0)
         fields = (self.peer_host, self.peer_address, self.layout, profile, self._peer_machine)
         self.verifier_launcher = SimulatedLauncher(*fields)
+        self.verifier_launcher.ports = self.ports
         is_native = run.model.engine == "native"
         return PeerCompute(self.verifier_launcher, compute_canary if is_native else None)
 
@@ -205,18 +209,19 @@ class SimulatedWorker:
         )
         self.session = WorkerSession(
             self.process,
-            lambda address, _: self.host.connect(address, identity, POOL_PROTOCOL, self),
+            lambda address, protocol: self.host.connect(address, identity, protocol, self),
+            lambda protocol: self.host.serve(protocol, self),
             self._create_registration,
             self._load_engine,
             self._handle_exit,
         )
         self._launcher = launcher
+        self._address = f"{launcher.peer_host.process.name}:{next(launcher.ports)}"
         self._limit_bytes = math.inf
         self._clocks = (self.process.get_time(), 0.0)
 
     def start(self) -> None:
         launcher = self._launcher
-        self.host.services[POOL_PROTOCOL.name] = self
         peer = launcher.peer_host.identity
         self.session.peer_link = self.host.connect(launcher.peer_address, peer, POOL_PROTOCOL, self)
         launcher.on_start(self)
@@ -263,7 +268,9 @@ class SimulatedWorker:
     def _create_registration(self) -> Registration:
         name, probability = self.process.name, self._launcher.profile.leaf_probability
         is_listening = self.is_standalone or not self.process.world.draw_boolean(probability)
-        addresses = (name if is_listening else None, f"@{name}")
+        previous = self.host.network.listeners.get(self._address)
+        public_address = name if previous and previous.process.is_alive else self._address
+        addresses = (public_address if is_listening else None, f"@{name}")
         for address in filter(None, addresses):
             self.host.listen(address)
         fields = (self.memory.host, self.memory.beacon, self.machine.cpu_set, *addresses)
