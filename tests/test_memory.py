@@ -1,21 +1,30 @@
 """Data beyond a memory budget is in spill files, keeps its bytes, and leaves nothing behind."""
 
-import errno
+import asyncio
+import fcntl
 import os
+import struct
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from burstmesh import memory
+from burstmesh.errors import ProtocolError
 from burstmesh.memory import (
+    HOLE_BYTES,
     MemoryBudget,
+    SpillError,
     allocate_buffer,
     allocate_state_array,
     allocate_version,
+    check_spill_files,
     retain_buffer,
 )
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from tests.support.meshes import wait_until
+from tests.support.spill_faults import SpillDisk
 
 MIB = 1 << 20
 
@@ -64,14 +73,42 @@ def test_the_limit_is_lowered_only_as_far_as_the_state_in_memory_allows(tmp_path
 
 
 def test_spilled_buffers_keep_their_bytes_while_their_neighbors_are_freed(tmp_path, full_budget):
-    payloads = [os.urandom(MIB + 1001 * index) for index in range(40)]
+    payloads = [os.urandom(MIB + 1001 * index) for index in range(50)]
     buffers = [retain_buffer(payload) for payload in payloads]
     assert all(str(tmp_path) in get_mapped_path(buffer) for buffer in buffers)
-    tails = [np.frombuffer(buffer, np.uint8)[7:].view(np.int8) for buffer in buffers[::2]]
+    tails = [np.frombuffer(buffer, np.uint8)[7:].view(np.int8) for buffer in buffers[::7]]
     allocated_bytes = count_spilled_bytes(tmp_path)
     del buffers
     wait_until(lambda: count_spilled_bytes(tmp_path) <= allocated_bytes - 20 * MIB)
-    assert [tail.tobytes() for tail in tails] == [payload[7:] for payload in payloads[::2]]
+    assert [tail.tobytes() for tail in tails] == [payload[7:] for payload in payloads[::7]]
+
+
+def test_no_hole_shares_a_folio_with_a_buffer(tmp_path, full_budget):
+    """A write fault would have to allocate the hole's blocks, which a full disk refuses."""
+    buffers = [allocate_buffer(HOLE_BYTES // 4) for _ in range(12)]
+    allocated_bytes = count_spilled_bytes(tmp_path)
+    del buffers[5:], buffers[1:4]
+    wait_until(lambda: count_spilled_bytes(tmp_path) < allocated_bytes)
+    wait_until(lambda: not full_budget._freed_ranges)
+    assert round((allocated_bytes - count_spilled_bytes(tmp_path)) / HOLE_BYTES, 1) == 1
+
+
+def test_a_slab_is_closed_with_its_last_buffer(tmp_path, full_budget):
+    def count_files():
+        return Path("/proc/self/maps").read_text().count(str(tmp_path))
+
+    buffers = [allocate_buffer(size * MIB) for size in (5, 62)]
+    assert count_files() == 2
+    del buffers[0]
+    wait_until(lambda: count_files() == 1)
+
+
+def test_a_spill_file_is_not_copied_on_write(full_budget, monkeypatch):
+    calls = []
+    monkeypatch.setattr(fcntl, "ioctl", lambda _, *call: calls.append(call) or bytes(8))
+    monkeypatch.setattr(os, "posix_fallocate", lambda d, _, n: calls.append(os.ftruncate(d, n)))
+    allocate_buffer(MIB)
+    assert calls[1:] == [(0x40086602, struct.pack("I4x", 0x800000)), None]
 
 
 def test_spilled_pages_leave_the_resident_set(full_budget):
@@ -97,12 +134,62 @@ def test_a_spilled_segment_can_be_mapped(tmp_path, full_budget):
     assert str(tmp_path) in get_mapped_path(opened.memory) and opened.memory[-3:] == b"end"
 
 
-def test_a_full_disk_leaves_the_data_in_memory(tmp_path, full_budget, monkeypatch, caplog):
-    def refuse_space(*_):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+@pytest.mark.parametrize("is_freed", [False, True])
+def test_a_failed_write_is_reported_once(tmp_path, full_budget, monkeypatch, is_freed):
+    disk, array = SpillDisk(monkeypatch), allocate_state_array(MIB)
+    check_spill_files()
+    disk.lose_pages(array)
+    if is_freed:
+        del array
+        wait_until(lambda: not count_spilled_bytes(tmp_path) and not disk.failed_ranges)
+    with pytest.raises(SpillError, match=f"{tmp_path} has failed a write .* Input/output error"):
+        check_spill_files()
+    check_spill_files()
 
-    monkeypatch.setattr(os, "posix_fallocate", refuse_space)
-    for array in (allocate_state_array(MIB), allocate_buffer(MIB)):
+
+def test_a_failed_write_explains_a_malformed_buffer(tmp_path, monkeypatch):
+    with pytest.raises(SpillError), MemoryBudget(0, 16 * MIB, lambda: tmp_path):
+        SpillDisk(monkeypatch).lose_pages(allocate_buffer(MIB))
+        raise ProtocolError("a packed buffer is malformed")
+
+
+@pytest.mark.parametrize("allocate", [allocate_state_array, allocate_buffer])
+def test_a_job_waits_for_a_full_disk(tmp_path, full_budget, monkeypatch, caplog, allocate):
+    (disk := SpillDisk(monkeypatch)).full_directories.add(tmp_path)
+    with ThreadPoolExecutor(1) as threads:
+        future = threads.submit(allocate, MIB)
+        for _ in range(2):
+            wait_until(full_budget.take_disk_refusal)
+        assert not future.done() and full_budget.lower_limit(-1) is False  # It holds no lock.
+        disk.full_directories.clear()
+        assert str(tmp_path) in get_mapped_path(future.result())
+    assert caplog.text.count("No space left") == 1
+
+
+def test_a_job_stops_waiting_if_no_removal_of_files_starts(tmp_path, full_budget, monkeypatch):
+    SpillDisk(monkeypatch).full_directories.add(tmp_path)
+    monkeypatch.setattr(memory, "REMOVAL_TIMEOUT_S", 0.1)
+    assert str(tmp_path) not in get_mapped_path(allocate_buffer(MIB))
+
+
+def test_an_event_loop_does_not_wait_for_a_full_disk(tmp_path, full_budget, monkeypatch, caplog):
+    async def allocate_arrays():
+        return allocate_state_array(MIB), allocate_buffer(MIB)
+
+    SpillDisk(monkeypatch).full_directories.add(tmp_path)
+    for array in asyncio.run(allocate_arrays()):
         assert array.size == MIB and str(tmp_path) not in get_mapped_path(array)
     assert caplog.text.count("No space left") == 1
     assert [full_budget.take_disk_refusal() for _ in range(2)] == [True, False]
+
+
+@pytest.mark.parametrize("allocate", [allocate_state_array, allocate_buffer])
+def test_a_command_tries_another_disk_and_then_fails(tmp_path, monkeypatch, allocate):
+    disk, fallback_directory = SpillDisk(monkeypatch), tmp_path / "other"
+    fallback_directory.mkdir()
+    disk.full_directories |= {tmp_path, fallback_directory}
+    with MemoryBudget(0, 16 * MIB, lambda: tmp_path, fallback_directory):
+        with pytest.raises(SpillError, match=f"in {tmp_path} .No space.* {fallback_directory}"):
+            allocate(MIB)
+        disk.full_directories.remove(fallback_directory)
+        assert str(fallback_directory) in get_mapped_path(allocate(MIB))

@@ -1,5 +1,6 @@
 """The export of a stored run, after comparing the inputs at its locations with its digests."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,12 +16,17 @@ from burstmesh.data.stream import TokenStream
 from burstmesh.directory.amendments import get_trained_run, read_stream_locations
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import relocate_stored_run
-from burstmesh.errors import InputError, UnavailableError
+from burstmesh.errors import InputError, MiscomputationError, UnavailableError
+from burstmesh.memory import check_spill_files
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.model.huggingface.directory import write_export
 from burstmesh.model.huggingface.provenance import check_stored_function, read_provenance
+from burstmesh.model.stage import Floats
 from burstmesh.storage.reader import StoredRun
+from burstmesh.storage.snapshots import compute_header
+from burstmesh.storage.store import RestoredState
+from burstmesh.training.state import hash_arrays
 
 
 class ExportResult(NamedTuple):
@@ -48,8 +54,9 @@ def export_stored_run(
     check_factory_function(stored.identity.run)
     check_stored_function(stored.identity.run, stored.path, stored.identity.fingerprint)
     with limit_command_memory(path):
-        state = stored.restore_kept_state(step).state
-        weights = state.weights
+        restored = stored.restore_kept_state(step)
+        state, weights = restored.state, restored.state.weights
+        weights_hash = _hash_committed_weights(stored, restored)
         state.release_arrays()
         if step is None:
             _check_state_is_fetched(stored, state.step)
@@ -70,8 +77,25 @@ def export_stored_run(
             provenance=read_provenance(path, stored.identity.fingerprint),
             source_changes=changes,
             max_unread_token=max_unread_token,
+            check_weights=partial(_check_weights, weights, weights_hash),
         )
     return ExportResult(state.step, token_ids)
+
+
+def _hash_committed_weights(stored: StoredRun, restored: RestoredState) -> str:
+    """No stored hash covers the weights alone, so the state is checked after they are hashed."""
+    weights_hash = hash_arrays([restored.state.weights]).hex()
+    if not restored.head.step:
+        return stored.identity.fields.get("initial_weights", weights_hash)
+    if compute_header(restored.state).checksum != restored.head.checksum:
+        raise MiscomputationError(f"the state of step {restored.head.step} has changed in memory")
+    return weights_hash
+
+
+def _check_weights(weights: Floats, expected_hash: str) -> None:
+    check_spill_files()
+    if hash_arrays([weights]).hex() != expected_hash:
+        raise MiscomputationError("the weights have changed in memory during the export")
 
 
 def _check_state_is_fetched(stored: StoredRun, restored_step: int) -> None:

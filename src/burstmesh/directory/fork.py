@@ -137,21 +137,25 @@ def fork_run(
             f"--step {step} precedes step {stored.identity.founding_step}, where the members of "
             f"{path} took the run over; fork its parent instead"
         )
-    with limit_command_memory(stored.path):
+    with limit_command_memory(stored.path), contextlib.ExitStack() as resources:
         state = None if fetches else stored.restore_kept_state(step).state
-    record = stored.store.read_snapshot_record(step)
-    if fetches:
-        record = stored.store.log.read_record(step)
-    # A lab whose log ends earlier starts like one that has lost its data.
-    is_behind = fetches and step > stored.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1
-    if not record and (new_members or not is_behind):
-        raise InputError(f"{path} has no record of step {step}; its log ends at step {stored.step}")
-    if record and is_abbreviated(record):
-        record = _restore_amendments(stored.store.log, record)
-    notes = [_describe_parent(stored, step)] if new_members else []
-    parent_directory = real_target.parent
-    create_directories(parent_directory)
-    with _open_scratch_directory(real_target) as root:
+        record = stored.store.read_snapshot_record(step)
+        if fetches:
+            record = stored.store.log.read_record(step)
+        # A lab whose log ends earlier starts like one that has lost its data.
+        is_behind = (
+            fetches and step > stored.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1
+        )
+        if not record and (new_members or not is_behind):
+            raise InputError(
+                f"{path} has no record of step {step}; its log ends at step {stored.step}"
+            )
+        if record and is_abbreviated(record):
+            record = _restore_amendments(stored.store.log, record)
+        notes = [_describe_parent(stored, step)] if new_members else []
+        parent_directory = real_target.parent
+        create_directories(parent_directory)
+        root = resources.enter_context(_open_scratch_directory(real_target))
         for source in sources:
             directory = root / source.relative_to(path)
             create_directory(directory)

@@ -12,6 +12,7 @@ from burstmesh.worker.arena import ArenaPartition, ArenaSizes
 
 MIN_WINDOW_BYTES = 128 << 20
 MAX_WINDOW_BYTES = 768 << 20
+FALLBACK_DIRECTORY = Path("/var/tmp")
 _WINDOW_DIVISOR = 20
 _COMMAND_RESERVE_DIVISOR = 8
 """One part in this many of a command's memory is for its workspaces and temporaries."""
@@ -44,20 +45,24 @@ def get_allocator_limit(budget_bytes: int, reserved_bytes: int) -> int:
     return budget_bytes - reserved_bytes - get_window_bytes(budget_bytes)
 
 
-def create_memory_budget(path: Path, budget_bytes: int, reserved_bytes: int) -> MemoryBudget:
+def create_memory_budget(
+    path: Path, budget_bytes: int, reserved_bytes: int, fallback_directory: Path | None = None
+) -> MemoryBudget:
     window_bytes = get_window_bytes(budget_bytes)
     limit_bytes = get_allocator_limit(budget_bytes, reserved_bytes)
-    return MemoryBudget(limit_bytes, window_bytes, lambda: find_spill_directory(path))
+    return MemoryBudget(
+        limit_bytes, window_bytes, lambda: find_spill_directory(path), fallback_directory
+    )
 
 
 def find_spill_directory(path: Path) -> Path:
     """Prefer the disk that has the data of the run under `path`."""
     candidates = (path / DATA_DIRECTORY_NAME, path)
-    return next((c for c in candidates if os.access(c, os.W_OK)), Path("/var/tmp"))
+    return next((c for c in candidates if os.access(c, os.W_OK)), FALLBACK_DIRECTORY)
 
 
 def limit_command_memory(path: Path, child_bytes: int = 0) -> MemoryBudget:
     """Return the budget for a command on the run under `path`, beside its child processes."""
     budget_bytes = get_memory_limit_bytes()
     reserved_bytes = child_bytes + budget_bytes // _COMMAND_RESERVE_DIVISOR
-    return create_memory_budget(path, budget_bytes, reserved_bytes)
+    return create_memory_budget(path, budget_bytes, reserved_bytes, FALLBACK_DIRECTORY)

@@ -23,6 +23,7 @@ from burstmesh.directory.startup import (
     open_run,
 )
 from burstmesh.errors import DivergenceError, InputError, check_invariant
+from burstmesh.memory import check_spill_files
 from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
@@ -59,6 +60,7 @@ class LocalTrainer:
         digests = tuple(map(hash_bytes, gradient))
         record = transition.build_record(fingerprint, self.head.record_hash, digests)
         transition.apply()
+        check_spill_files()
         self.head = ChainHead.from_record(record)
         return record, transition
 
@@ -140,6 +142,7 @@ def _train_stored_step(trainer: LocalTrainer, store: Store) -> tuple[LogEntry, S
     for digest, packed in zip(digests, transition.gradient, strict=True):
         store.gradients.append_chunk(record.step, digest, packed)
     store.gradients.sync(record.step)
+    check_spill_files()
     entry = LogEntry(record, time.time())
     store.log.append([record], entry.committed_at)
     return entry, SnapshotHeader.from_transition(transition)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from burstmesh.config.members import ForkPoint, Member, compact_certificate
+from burstmesh.errors import MiscomputationError
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory
 from burstmesh.storage.identity import RunIdentity, claim_directory
@@ -53,5 +54,7 @@ def write_fork_data(
     store.log.add_entries([*entries, LogEntry(record, committed_at, stored_data)])
     if state:
         store.log.archive_before(record.step, ())
+        if (header := compute_header(state)).checksum != record.checksum:
+            raise MiscomputationError(f"the state of step {record.step} has changed in memory")
         store.snapshots.write_state(state)
-        store.snapshots.finish(compute_header(state))
+        store.snapshots.finish(header)  # It reads the file back, and compares it with `header`.

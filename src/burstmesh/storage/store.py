@@ -8,7 +8,7 @@ import msgspec
 from burstmesh.config.amendments import find_past_change
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, MiscomputationError
-from burstmesh.memory import allocate_state_array
+from burstmesh.memory import allocate_state_array, check_spill_files
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
@@ -179,8 +179,10 @@ class Store:
             state_record = record
 
         head = start.head if start else ChainHead.from_fingerprint(self.fingerprint)
+        checksum = compute_header(state).checksum if state_record else None
+        check_spill_files()
         if state_record:
-            if compute_header(state).checksum != state_record.checksum:
+            if checksum != state_record.checksum:
                 raise MiscomputationError(f"the replay of step {state.step} gives another checksum")
             head = ChainHead.from_record(state_record)
         return RestoredState(state, head, snapshot_step)

@@ -22,14 +22,16 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import find_past_change, get_settings_id
 from burstmesh.config.run import Amendments
 from burstmesh.errors import MiscomputationError, check_invariant
+from burstmesh.memory import SpillError
 from burstmesh.mesh import pipeline
-from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S, DiskQueue
 from burstmesh.mesh.replication.evaluation import Evaluator, PendingVersion
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT, VerifiedState
 from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.runtime import Buffer, Runtime
+from burstmesh.storage.files import is_retryable_error
 from burstmesh.storage.log_entries import StoredData
 from burstmesh.storage.snapshots import SnapshotHeader
 from burstmesh.storage.store import RestoredState, Store
@@ -369,12 +371,19 @@ class Replica:
             self._listener.handle_restore()
 
         def repeat_restore(error: Exception) -> None:
-            if not isinstance(error, MiscomputationError) or attempt_count >= MAX_RESTORE_COUNT:
+            if isinstance(error, SpillError) and is_retryable_error(error):
+                logger.warning("restoring the state again: %s", str(error))
+                self._runtime.call_later(RETRY_DELAY_S, partial(start_attempt, attempt_count))
+            elif isinstance(error, MiscomputationError) and attempt_count < MAX_RESTORE_COUNT:
+                logger.error("this machine is faulty: %s; restoring the state again", str(error))
+                start_attempt(attempt_count + 1)
+            else:
                 raise error
-            logger.error("this machine is faulty: %s; restoring the state again", str(error))
             error.__traceback__ = None  # Its frames hold the miscomputed state.
+
+        def start_attempt(next_count: int) -> None:
             self._is_changing = False
-            self.restore_state(attempt_count + 1)
+            self.restore_state(next_count)
 
         # The snapshot queue also prunes, so no file disappears while it is read.
         read = partial(self._runtime.submit, "snapshot", read_state, finish_restore, repeat_restore)

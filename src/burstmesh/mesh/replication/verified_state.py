@@ -14,7 +14,7 @@ from functools import partial
 from typing import Any
 
 from burstmesh.errors import ProtocolError
-from burstmesh.memory import retain_buffer
+from burstmesh.memory import SpillError, check_spill_files, has_spill_files, retain_buffer
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
@@ -99,7 +99,9 @@ class VerifiedState:
             verify_chunk(chunk, [(transition.gradient[i], digests[i]) for i in indices])
 
         def finish_chunk(chunk: Chunk, _: None) -> None:
-            if chunk is self._chunks[-1]:
+            if chunk is self._chunks[-1] and has_spill_files():  # No hash covers the directions.
+                self._submit_job(chunk, check_spill_files, lambda _: on_verified())
+            elif chunk is self._chunks[-1]:
                 on_verified()
 
         self.compute_directions(transition.directions)
@@ -182,7 +184,11 @@ class VerifiedState:
         self, chunk: Chunk, function: Callable[[], ResultT], on_done: Callable[[ResultT], None]
     ) -> None:
         def run_job() -> Any:
-            return None if self._is_closed else function()
+            try:
+                return None if self._is_closed else function()
+            except (CorruptMemoryError, ProtocolError):
+                check_spill_files()  # The disk may be the cause.
+                raise
 
         def finish_job(result: ResultT) -> None:
             if not self._is_closed:
@@ -192,7 +198,7 @@ class VerifiedState:
 
     def _handle_error(self, error: Exception) -> None:
         # Every gradient chunk was well-formed when it arrived, so ProtocolError is corruption too.
-        if not isinstance(error, CorruptMemoryError | ProtocolError):
+        if not isinstance(error, CorruptMemoryError | ProtocolError | SpillError):
             raise error
         if not self._is_closed:
             self._is_closed = True

@@ -1,7 +1,7 @@
 """An export as a whole: its files replace those of an earlier export, or nothing changes."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -42,12 +42,14 @@ def write_export(
     provenance: Provenance | None = None,
     source_changes: Mapping[str, str] = {},
     max_unread_token: int | None = None,
+    check_weights: Callable[[], None] = lambda: None,
 ) -> dict[str, Any] | None:
     """Write the model and its tokenizer, and return the special token ids, or None without one.
 
     The options override the run's settings. Files that no export writes are kept.
     `source_changes` says, by name, why a source's files are not those that it was trained on.
     `max_unread_token` is the highest id in the sources whose files are gone or have changed.
+    `check_weights` is called after the last read of `weights`, and may refuse the export.
     """
     _check_output_directory(run, output_directory, tokenizer)
     run = set_position_limit(run, max_context_length)
@@ -95,6 +97,7 @@ def write_export(
             raise InputError("--eos-token needs a tokenizer; name one with --tokenizer")
         else:
             export_model(run, layout, weights, staging_directory, base_generation, dtype=dtype)
+        check_weights()
     return exported.token_ids if exported else None
 
 

@@ -7,7 +7,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from msgspec.structs import replace
+from safetensors import safe_open
 from safetensors.numpy import save_file
 
 from burstmesh.config.pretrained import (
@@ -17,8 +19,8 @@ from burstmesh.config.pretrained import (
     read_model_json,
 )
 from burstmesh.config.run import ModelConfig, RunConfig
-from burstmesh.errors import InputError
-from burstmesh.memory import allocate_buffer
+from burstmesh.errors import InputError, MiscomputationError
+from burstmesh.memory import allocate_buffer, check_spill_files
 from burstmesh.model.huggingface.names import list_parts
 from burstmesh.model.layout import Layout
 from burstmesh.model.stage import Floats
@@ -61,11 +63,13 @@ def export_model(
     if lacks_output_bias and model_type == "llama" and allows_qwen2:
         model_type = "qwen2"
     tensors: dict[str, Any] = {}
+    digests: dict[str, bytes] = {}
     for tensor in layout.tensors.values():
         rows = read_tensor(layout, weights, tensor.name)
         for part in list_parts(model, tensor):
             values, rows = rows[: part.row_count], rows[part.row_count :]
-            values = values.T if part.is_transposed else values
+            values = np.ascontiguousarray(values.T if part.is_transposed else values, dtype)
+            digests[part.name] = _hash_tensor(values)
             memory = allocate_buffer(values.size * np.dtype(dtype).itemsize)
             tensors[part.name] = memory.view(dtype).reshape(values.shape)
             tensors[part.name][...] = values
@@ -73,6 +77,9 @@ def export_model(
             if lacks_output_bias and model_type != "qwen2" and ".o_proj." in part.name:
                 tensors[part.name.replace(".weight", ".bias")] = np.zeros(model.width, dtype)
     save_file(tensors, output_directory / WEIGHTS_FILE_NAME, metadata={"format": "pt"})
+    check_spill_files()
+    tensors.clear()
+    _check_written_tensors(output_directory / WEIGHTS_FILE_NAME, digests)
     config = {
         "architectures": [_CLASS_NAMES[model_type]],
         "model_type": model_type,
@@ -117,6 +124,17 @@ def set_position_limit(run: RunConfig, limit: int | None) -> RunConfig:
 
 def write_json(path: Path, value: Mapping[str, Any]) -> None:
     path.write_text(json.dumps(value, indent=2) + "\n")
+
+
+def _hash_tensor(values: Any) -> bytes:
+    return blake3(values.reshape(-1).view(np.uint8).data).digest()
+
+
+def _check_written_tensors(path: Path, digests: Mapping[str, bytes]) -> None:
+    for name, digest in digests.items():
+        with safe_open(path, "numpy") as file:  # Its mapping keeps what is read resident.
+            if _hash_tensor(file.get_tensor(name)) != digest:
+                raise MiscomputationError(f"the exported tensor {name} differs from the weights")
 
 
 def _build_gpt2_fields(model: ModelConfig) -> dict[str, Any]:
