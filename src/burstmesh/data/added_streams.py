@@ -12,7 +12,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError, report_errors
 from burstmesh.data.formats import list_token_files
-from burstmesh.data.manifest import Manifest, Split, build_manifest
+from burstmesh.data.manifest import Manifest, Split, build_manifest, describe_files
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.stream import TokenStream
 from burstmesh.durable_files import add_read_permissions
@@ -33,7 +33,7 @@ class AddedStreams:
         self._directory = manifest_directory
         self._streams: dict[AddedStream, TokenStream] = {}
         self._scanned_digests: dict[bytes, str] = {}
-        """By the hash of the files' locations, sizes and revisions, so a retry scans nothing."""
+        """By the hash of the files' entries, locations and revisions, so a retry scans nothing."""
         self._lock = threading.RLock()
 
     def open_stream(self, stream: AddedStream) -> TokenStream:
@@ -82,10 +82,10 @@ class AddedStreams:
 
     def _get_scan_key(self, local: AddedStream) -> tuple[bytes, bool]:
         """Also return whether every file has a revision."""
-        matches = list_token_files(local.files)
+        matches, entries = describe_files(self._run, [_get_split(local)])
         versions = map_in_threads(File.fetch_version_key, matches, REQUEST_CONCURRENCY)
         files = [(f.location, f.size, key) for f, key in zip(matches, versions, strict=True)]
-        key = blake3(ascii((local.is_held_out, self._run.data.dtype, files)).encode()).digest()
+        key = blake3(ascii((entries, files)).encode()).digest()
         return key, all(revision for *_, revision in files)
 
     def _get_digest_path(self, key: bytes) -> Path:

@@ -321,12 +321,8 @@ def _scan_segment(task: _ScanTask) -> ScanResult:
     return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content))
 
 
-def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> None:
-    """Read and check `splits`, by default the run's, and write their manifest to `path` atomically.
-
-    After a failure, the next call reads only the remainder and the files that have changed.
-    """
-    splits = splits or list_splits(run)
+def describe_files(run: RunConfig, splits: Sequence[Split]) -> tuple[list[File], list[FileEntry]]:
+    """Return all that the manifest of `splits` depends on, apart from the content of its files."""
     matches = [(f, s) for s in splits for f in list_token_files(s.patterns)]
     files = [file for file, _ in matches]
 
@@ -352,6 +348,16 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
             files.append(file)
             fields = {"name": file.name, "size": file.size, "array": array, "owner_index": index}
             entries.append(msgspec.structs.replace(entries[index], **fields))
+    return files, entries
+
+
+def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> None:
+    """Read and check `splits`, by default the run's, and write their manifest to `path` atomically.
+
+    After a failure, the next call reads only the remainder and the files that have changed.
+    """
+    splits = splits or list_splits(run)
+    files, entries = describe_files(run, splits)
     file_hashes = [b""] * len(files)
 
     def verify_content(index: int) -> bool:
@@ -359,7 +365,8 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
         for start in range(0, entry.array.token_count, _SEGMENT_TOKENS):
             content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
             file_hash = blake3(file_hash + hash_blocks(content, entry.array)).digest()
-        has_equal_header = index >= len(matches) or describe_file(index).array == entry.array
+        is_companion = entry.owner_index is not None
+        has_equal_header = is_companion or describe_tokens(file, run.data.dtype) == entry.array
         return file_hash == file_hashes[index] and has_equal_header
 
     def scan_hashes(cache: ScanCache) -> Iterator[bytes]:
@@ -373,7 +380,7 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
 
         def check_file(index: int) -> None:
             current = current_files.get(files[index].location, files[index])
-            if index >= len(matches):
+            if entries[index].owner_index is not None:
                 current = current.find_sibling("") or current
             files[index].check_version(current, partial(verify_content, index))
 

@@ -28,6 +28,7 @@ _RATE_LIMIT_TIMEOUT_S = 60.0
 _MAX_RETRY_AFTER_S = 3600.0
 # Object stores answer 403 for an absent object if the client may not list the bucket.
 _ABSENT_STATUSES = (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+_ABSENT_NAME = "burstmesh-absent-file"
 
 _EXHAUSTED_QUOTA = re.compile(r";\s*r=0\s*;[^,]*?\bt=(\d+)")
 """An item of the RateLimit header: no request remains for `t` seconds."""
@@ -93,9 +94,24 @@ def fetch_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
 def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[str, Any]:
     """Like `fetch_entry`, for an optional file in the directory of `readable_url`."""
 
+    def is_forbidden(other_url: str) -> bool:
+        try:
+            _read_entry(filesystem, other_url, is_refresh=True)
+        except FileNotFoundError as error:
+            return _get_response(error)[0] == HTTPStatus.FORBIDDEN
+        return False
+
     def read_entry() -> dict[str, Any]:
         try:
             return _read_entry(filesystem, url)
+        except FileNotFoundError as error:
+            if _get_response(error)[0] != HTTPStatus.FORBIDDEN:
+                raise
+            # That status means absence only on a server that gives it for an absent name.
+            absent_url = f"{url.rpartition('/')[0]}/{_ABSENT_NAME}"
+            if is_forbidden(absent_url) and not is_forbidden(readable_url):
+                raise
+            raise PermissionError(describe_error(error)) from None
         except PermissionError:
             # S3 denies access to an absent key if the credentials may not list its directory.
             try:

@@ -65,12 +65,7 @@ class StreamMasks:
         offsets = np.cumsum([0, *(array.token_count for array in self._arrays)])
 
         def read_ends(index: int) -> NDArray[np.int64]:
-            entry_index, file = self._companions[index, INDEX_SUFFIX]
-            count = self._manifest.entries[entry_index].array.token_count
-            ends = self._manifest.read_verified(entry_index, file, 0, count).astype(np.int64)
-            if ends[-1] != self._arrays[index].token_count or np.diff(ends, prepend=0).min() < 1:
-                raise InputError(f"{file.location} is truncated, or belongs to another token file")
-            return np.add(ends, int(offsets[index]))
+            return np.add(self._read_file_ends(index), int(offsets[index]))
 
         indices = range(len(self._files))
         return np.concatenate(list(map_in_threads(read_ends, indices, REQUEST_CONCURRENCY)))
@@ -80,7 +75,7 @@ class StreamMasks:
         return list(self._companions.values())
 
     def check_new_stream(self) -> None:
-        """Refuse a mask that the manifest lacks, and masks that leave nothing to train on."""
+        """Refuse a mask that the manifest lacks, and masks that omit a conversation or all."""
         list(
             map_in_threads(self._check_unlisted_mask, range(len(self._files)), REQUEST_CONCURRENCY)
         )
@@ -88,6 +83,35 @@ class StreamMasks:
         has_targets = any(self._manifest.entries[index].max_token for index, _ in masks)
         if len(masks) == len(self._files) and not has_targets:
             raise InputError(f"the loss mask {masks[0][1].location} excludes every token")
+        if self.has_conversations:
+            indices = range(len(self._files))
+            list(map_in_threads(self._check_conversation_targets, indices, REQUEST_CONCURRENCY))
+
+    def _read_file_ends(self, index: int) -> NDArray[np.int64]:
+        entry_index, file = self._companions[index, INDEX_SUFFIX]
+        count = self._manifest.entries[entry_index].array.token_count
+        ends = self._manifest.read_verified(entry_index, file, 0, count).astype(np.int64)
+        if ends[-1] != self._arrays[index].token_count or np.diff(ends, prepend=0).min() < 1:
+            raise InputError(f"{file.location} is truncated, or belongs to another token file")
+        return ends
+
+    def _check_conversation_targets(self, index: int) -> None:
+        """An unwritten part of a mask reads as zeros."""
+        entry_index, file = self._companions[index, MASK_SUFFIX]
+        ends = self._read_file_ends(index)
+        has_target = np.zeros(len(ends), np.bool_)
+        for start in range(0, file.size, _PIECE_BYTES):
+            stop = min(start + _PIECE_BYTES, file.size)
+            mask = self._manifest.read_verified(entry_index, file, start, stop) != 0
+            first, last = np.searchsorted(ends, [start, stop - 1], side="right")
+            offsets = np.concatenate(([0], ends[first:last] - start))
+            has_target[first : last + 1] |= np.logical_or.reduceat(mask, offsets)
+        if not has_target.all():
+            raise InputError(
+                f"the loss mask {file.location} has no target in conversation "
+                f"{has_target.argmin() + 1} of {len(ends)}, so a part of it is unwritten; "
+                "copy it again, or run prepare again"
+            )
 
     def _find_unlisted_mask(self, index: int) -> File | None:
         if (index, MASK_SUFFIX) in self._companions or not self._files[index].name.endswith(".ds"):
