@@ -22,6 +22,15 @@ def overwrite_mapped_segments(monkeypatch):
     wrap_method(monkeypatch, WeightSegments, "claim_own", claim_own)
 
 
+def identify_claims_by_generation(monkeypatch):
+    def reclaim_own(original, segments, generation):
+        if segments.own_generation != generation:
+            segments._own_claim_number = generation - 1
+        return original(segments, generation)
+
+    wrap_method(monkeypatch, WeightSegments, "reclaim_own", reclaim_own)
+
+
 def add_retried_shards_twice(monkeypatch):
     def create_input(original, self, node, spec):
         source = original(self, node, spec)
@@ -46,6 +55,7 @@ def test_model_check_finds_no_violation():
     ("plant_bug", "violation"),
     [
         (overwrite_mapped_segments, "maps the weights of"),
+        (identify_claims_by_generation, "maps the weights of"),
         (add_retried_shards_twice, "[2, 1] times"),
     ],
 )

@@ -34,7 +34,8 @@ def write_generation(store, generation):
 def map_generation(store, source, other_generations=()):
     store.start_generation(source.generation, other_generations)
     segment = store.segments.open_segment(source.mapped_segments[0].location)
-    assert store.segments.acquire_segment(segment, source.generation)
+    claim_number = source.segments.get_claim_number(source.mapped_segments[0])
+    assert store.segments.acquire_segment(segment, claim_number)
     for index, digest in source.digests.items():
         store.add_chunk(index, digest, segment)
     return store
@@ -76,6 +77,38 @@ def test_an_announcement_is_refused_once_its_segment_has_another_generation(crea
     assert not reader.segments.acquire_segment(segment, 1)
     owner.start_generation(3, (2,))
     assert owner.claim_own_segment()
+
+
+@pytest.mark.parametrize("transition", ["other_generation", "cleared", "restart"])
+def test_an_announcement_is_refused_after_a_return_to_its_generation(create_store, transition):
+    owner, reader = write_generation(create_store(), 2), create_store()
+    own, shared_location = owner.segments.own, owner.get_shared_location()
+    announced_number = owner.segments.get_claim_number(own)
+    if transition == "restart":
+        owner = create_store()
+        owner.adopt_segment(own, WeightDigests(2, ()))
+    elif transition == "cleared":
+        map_generation(owner, write_generation(create_store(), 1))
+    else:
+        write_generation(owner, 1)
+    owner.start_generation(2, (1,))
+    assert owner.claim_own_segment() is own
+    segment = reader.segments.open_segment(own.location)
+    assert not reader.segments.acquire_segment(segment, announced_number)
+    assert is_intact(map_generation(reader, write_generation(owner, 2)))
+    assert not reader.segments.acquire_segment(segment, announced_number)
+    assert reader.get_shared_location() == owner.get_shared_location() != shared_location
+
+
+def test_a_reader_notices_a_lost_claim_although_its_weights_are_restored(create_store):
+    owner = write_generation(create_store(), 2)
+    reader = map_generation(create_store(), owner)
+    owner.start_generation(1, (2,))
+    assert not (owner.claim_own_segment() or reader.segments.has_lost_claim())
+    assert owner.claim_own_segment(ignores_locks=True)
+    assert not is_intact(write_generation(owner, 1) and reader)
+    assert is_intact(write_generation(owner, 2) and reader)
+    assert reader.segments.has_lost_claim()
 
 
 def test_an_owner_that_restarts_in_place_waits_for_its_earlier_readers(create_store):

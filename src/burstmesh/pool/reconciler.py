@@ -69,6 +69,11 @@ class Reconciler:
     def handle_report(self, worker: Worker, report: messages.Report) -> None:
         if report.sequence <= worker.report.sequence:
             return
+        is_current = report.generation == worker.generation in self._context.open_generations
+        if report.has_lost_claim and is_current:
+            self._context.record_event("claim_lost", worker)
+            self._manager.handle_loss(worker)
+            return
         was_idle = worker in self._manager.ready and worker.report.is_available
         running, step = self._estimator.running, self._steps.latest
         step = next((s for s in self._steps if s.generation == report.generation), step)

@@ -314,6 +314,8 @@ class Report(Message, frozen=True, kw_only=True):
     held_weights: ChunkSet = ChunkSet()
     weight_locations: tuple[Name, ...] = ()
     """The segments of weights that the worker has open."""
+    has_lost_claim: bool = False
+    """The owner has reused a segment that the worker maps, so it cannot continue `generation`."""
     requested_weights: ChunkSet = ChunkSet()
     """All chunks that the worker lacks and needs now."""
     attempts: tuple[AttemptReport, ...] = ()
@@ -423,10 +425,12 @@ class Weights(Message, frozen=True):
 
 
 class SharedWeights(Message, frozen=True):
-    """The chunks in `digests` are in the shared memory at `location` for all of `generation`."""
+    """The chunks in `digests` are in the shared memory at `location` under `claim_number`."""
 
     generation: int
     location: str
+    claim_number: int
+    """See `transfer.weight_segments`."""
     digests: dict[int, bytes]
 
 

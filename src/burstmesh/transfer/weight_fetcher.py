@@ -4,6 +4,7 @@ Each stripe has its own source and its own window of requests, and a relay reque
 first. So a stripe flows down its tree whatever the other stripes do.
 """
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import filterfalse, islice, takewhile
@@ -27,6 +28,9 @@ from burstmesh.transfer.weight_store import WeightStore
 
 _SEQUENTIAL_WINDOW = 2
 """In chunks. A source answers each request in the order of the chunk indices."""
+LOCK_TIMEOUT_S = 5.0
+"""A reader that locks the own segment for longer is probably suspended, and loses its claim. A new
+segment would not fit the memory cap, which the pages of the locked one still count against."""
 
 
 class WeightFetcher:
@@ -66,6 +70,7 @@ class WeightFetcher:
         self._max_forwarded_bytes = plan.relay_bytes * self._is_aggregator
         self._can_map = True
         self._awaits_own_segment = False
+        self._lock_deadline = math.inf
         self._unusable_bases: set[int] = set()
         self._announced: dict[int, tuple[bytes, Segment]] = {}
         """With their digests, the chunks that can be mapped, even after their owner has died."""
@@ -79,6 +84,7 @@ class WeightFetcher:
         self._spec, self._missing, self._requested = WeightSpec(), [], {}
         self._unusable_bases, self._announced = set(), {}
         self.is_sequential, self.resumed_visit = False, 0
+        self._lock_deadline = math.inf
 
     def select_chunks(self, spec: WeightSpec, needed: Sequence[int]) -> None:
         """Hold the relayed stripe and `needed`, which is in order of urgency. Evict the rest."""
@@ -108,7 +114,7 @@ class WeightFetcher:
 
     def request_chunks(self) -> None:
         """Call it periodically too, since no message announces a base or a released lock."""
-        if self._awaits_own_segment and not self._store.claim_own_segment():
+        if self._awaits_own_segment and not self._claim_own_segment():
             return
         self._awaits_own_segment = False
         if len(self._requested) + len(self._forwarded) == sum(map(len, self._missing)):
@@ -139,7 +145,7 @@ class WeightFetcher:
             return
         if not message.is_delta and len(payload) != store.sizes[index]:
             raise ProtocolError(f"weight chunk {index} has a size of {len(payload)} bytes")
-        if (holder := store.claim_own_segment() if self._keeps_weights else payload) is None:
+        if (holder := self._claim_own_segment() if self._keeps_weights else payload) is None:
             self._awaits_own_segment = True
             return
         segments, base_segment = store.segments, self._find_base(index)
@@ -182,7 +188,7 @@ class WeightFetcher:
             return
         segment = store.segments.open_segment(message.location)
         self._can_map = segment is not None
-        is_stale = segment and not store.segments.acquire_segment(segment, store.generation)
+        is_stale = segment and not store.segments.acquire_segment(segment, message.claim_number)
         indices = [index for index in message.digests if index % len(sources) in stripes]
         for index in indices:
             self._requested.pop(index, None)
@@ -194,6 +200,11 @@ class WeightFetcher:
 
     def handle_close(self, link: Link) -> None:
         self._requested = {i: other for i, other in self._requested.items() if other is not link}
+
+    def _claim_own_segment(self) -> Segment | None:
+        now = self._runtime.get_time()
+        self._lock_deadline = min(self._lock_deadline, now + LOCK_TIMEOUT_S)
+        return self._store.claim_own_segment(ignores_locks=now >= self._lock_deadline)
 
     def _send_request(self, address: str | None, indices: list[int]) -> None:
         store = self._store

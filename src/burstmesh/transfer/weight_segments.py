@@ -1,14 +1,17 @@
 """The segments of weights that one process owns or has opened, and who may write them.
 
-A process writes only its own segment, and each chunk at most once for a generation. A reader holds
-a shared lock from before its first use until it leaves the generation. The owner gives the segment
-to another generation only under the exclusive lock, or once the peer has closed the present one and
-so discards all of its results. A paused reader therefore delays no later step.
+A process writes only its own segment. It first claims that for a generation, under a claim number
+that the segment has never had, and then announces each chunk that it has written with that number.
+A generation cannot serve as one: an owner can return to it, and every session has the same ones.
 
-A segment has all chunks, or the stripe that its name gives. A table follows them. Its last entry is
-the segment's generation, which a reader checks under its lock. The others are the generations last
-written to each chunk. They only locate the bases of deltas, which are read without a lock, since
-the digest of the result decides.
+A reader accepts an announcement only while the segment has its claim number, and a result only if
+the segment still has it afterwards. So no lock is needed for a right result. A reader's shared lock
+only saves its work: the owner waits a while for the exclusive one, unless the peer has closed the
+segment's generation and so discards all of its results.
+
+A segment has all chunks, or the stripe that its name gives. A table follows them: the claim number,
+the generation last written to each chunk, and the segment's generation. The generations only locate
+the bases of deltas, which are read without a claim, since the digest of the result decides.
 """
 
 import re
@@ -40,11 +43,13 @@ class WeightSegments:
         self._memory = memory
         self._sizes = sizes
         self._stripe = stripe
-        self._table_bytes = _ENTRY_BYTES * (len(sizes) + 1)
+        self._table_bytes = _ENTRY_BYTES * (len(sizes) + 2)
+        self._own_claim_number = 0
         self._get_offsets = cache(self._compute_offsets)
         self._foreign: dict[str, Segment] = {}
         """By name. A segment outlasts its owner as long as some process has it open."""
-        self._locked: set[Segment] = set()
+        self._locked: dict[Segment, int] = {}
+        """The foreign segments in use, with their claim numbers at acquisition."""
 
     @property
     def has_own_pages(self) -> bool:
@@ -53,6 +58,7 @@ class WeightSegments:
     def adopt_segment(self, segment: Segment) -> None:
         if len(segment.memory) == self._count_bytes(self._stripe):
             self.own, self.own_generation = segment, None
+            self._own_claim_number = self._get_claim_entry(segment)[0]
             table = self._get_table(segment)
             for chunk_index in range(len(self._sizes)):
                 table[chunk_index] = _NO_GENERATION
@@ -66,9 +72,17 @@ class WeightSegments:
             needs_lock = not self._is_own_closed(open_generations)
             if needs_lock and not self._memory.try_lock(own, "exclusive"):
                 return None
-            self._get_table(own)[-1] = self.own_generation = generation
+            self.reclaim_own(generation)
             if needs_lock:
                 self._memory.release_lock(own)
+        return own
+
+    def reclaim_own(self, generation: int) -> Segment:
+        """Like `claim_own`, whatever the locks. Its readers then find `has_lost_claim`."""
+        own = self._get_own()
+        if self.own_generation != generation:
+            self._get_claim_entry(own)[0] = self._own_claim_number = self._own_claim_number + 1
+            self._get_table(own)[-1] = self.own_generation = generation
         return own
 
     def allocate_own(self, runtime: Runtime, chunk_index: int = 0) -> None:
@@ -99,20 +113,27 @@ class WeightSegments:
     def is_open(self, segment: Segment) -> bool:
         return segment is self.own or segment in self._foreign.values()
 
-    def acquire_segment(self, segment: Segment, generation: int) -> bool:
-        """Return whether `segment` has `generation`. If so, it keeps it until `release_locks`."""
-        if segment is self.own:
-            return self.own_generation == generation
-        if segment not in self._locked and self._memory.try_lock(segment, "shared"):
-            if self._get_table(segment)[-1] == generation:
-                self._locked.add(segment)
+    def acquire_segment(self, segment: Segment, claim_number: int) -> bool:
+        """Return whether `segment` has `claim_number`. If so, lock it until `release_locks`."""
+        is_new = segment is not self.own and segment not in self._locked
+        if is_new and self._memory.try_lock(segment, "shared"):
+            if self._get_claim_entry(segment)[0] == claim_number:
+                self._locked[segment] = claim_number
             else:
                 self._memory.release_lock(segment)
-        return segment in self._locked
+        return self.get_claim_number(segment) == claim_number == self._get_claim_entry(segment)[0]
+
+    def get_claim_number(self, segment: Segment) -> int | None:
+        """Return the one under which this process uses `segment`."""
+        return self._own_claim_number if segment is self.own else self._locked.get(segment)
+
+    def has_lost_claim(self) -> bool:
+        """Return whether the owner of an acquired segment may have changed it since."""
+        return any(self._get_claim_entry(s)[0] != number for s, number in self._locked.items())
 
     def release_locks(self) -> None:
         while self._locked:
-            self._memory.release_lock(self._locked.pop())
+            self._memory.release_lock(self._locked.popitem()[0])
 
     def find_chunk(self, chunk_index: int, generation: int) -> Segment | None:
         """Return a segment to which that generation of the chunk was written last."""
@@ -147,6 +168,7 @@ class WeightSegments:
     def clear_own(self, open_generations: Collection[int]) -> None:
         """Free the own segment's pages if the peer has closed its generation."""
         if self.own and self.has_own_pages and self._is_own_closed(open_generations):
+            self._get_claim_entry(self.own)[0] = 0  # The pages are freed in any order.
             self._memory.clear_segment(self.own)
             self.own_generation = _NO_GENERATION
 
@@ -161,7 +183,10 @@ class WeightSegments:
         return self.own_generation is not None and self.own_generation not in open_generations
 
     def _get_table(self, segment: Segment) -> memoryview:
-        return segment.memory[-self._table_bytes :].cast("q")
+        return segment.memory[_ENTRY_BYTES - self._table_bytes :].cast("q")
+
+    def _get_claim_entry(self, segment: Segment) -> memoryview:
+        return segment.memory[-self._table_bytes :][:_ENTRY_BYTES].cast("q")
 
     def _get_range(self, segment: Segment, chunk_index: int) -> list[int]:
         stripe = self._stripe if segment is self.own else _parse_stripe(segment.name)

@@ -7,6 +7,7 @@ from burstmesh.runtime import Link, Runtime
 from burstmesh.training.shards import ChunkSet, iterate_bits
 from burstmesh.transfer.deferred import DeferredCall
 from burstmesh.transfer.messages import MissingDeltas, SharedWeights, WeightRequest, Weights
+from burstmesh.transfer.shared_memory import Segment
 from burstmesh.transfer.weight_store import WeightStore
 
 _MIN_BATCH_DELAY_S = 0.005
@@ -95,8 +96,12 @@ class WeightServer:
             self.sent_bytes += len(payload)
             link.send(Weights(store.generation, index, digest, is_delta), payload)
         requests.announced |= shared
-        digests: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
+        digests: defaultdict[Segment, dict[int, bytes]] = defaultdict(dict)
         for index in iterate_bits(shared):
-            digests[store.mapped_segments[index].location][index] = store.digests[index]
-        for location, segment_digests in digests.items():
-            link.send(SharedWeights(store.generation, location, segment_digests))
+            digests[store.mapped_segments[index]][index] = store.digests[index]
+        for segment, chunk_digests in digests.items():
+            claim_number = store.segments.get_claim_number(segment)
+            assert claim_number
+            link.send(
+                SharedWeights(store.generation, segment.location, claim_number, chunk_digests)
+            )

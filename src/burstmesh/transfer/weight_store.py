@@ -85,9 +85,11 @@ class WeightStore:
                     self.add_chunk(chunk_index, digest, own)
         self._drop_unused_segments()
 
-    def claim_own_segment(self) -> Segment | None:
+    def claim_own_segment(self, ignores_locks: bool = False) -> Segment | None:
         """Return the segment to write this generation to, or None while others depend on it."""
         previous = self.segments.own_generation
+        if ignores_locks:
+            self.segments.reclaim_own(self.generation)
         segment = self.segments.claim_own(self.generation, self._other_generations)
         if self.segments.own_generation != previous:
             self._own_digests = {}
@@ -109,14 +111,15 @@ class WeightStore:
         return segments.find_chunk(chunk_index, generation - 1) or current
 
     def get_shared_location(self) -> str:
-        """Return a name for the segments of all chunks, or "" if one is not in shared memory.
+        """Return a name for all chunks' segments and claims, or "" if one is not in shared memory.
 
         After a host's aggregator has changed, the chunks are in two segments.
         """
         if self.shareable_mask.bit_count() < len(self.sizes):
             return ""
         if self._shared_location is None:
-            names = [self.mapped_segments[index].name for index in range(len(self.sizes))]
+            segments = (self.mapped_segments[index] for index in range(len(self.sizes)))
+            names = [f"{s.name} {self.segments.get_claim_number(s)}" for s in segments]
             self._shared_location = blake3("\n".join(names).encode()).hexdigest(16)
         return self._shared_location
 

@@ -169,6 +169,7 @@ class AttemptRunner:
 
     def handle_sums(self, sums: list[StoredSum]) -> None:
         job = self.job
+        self._check_claims()
         digest = hash_attempt_input(job.step, job.settings, job.shards, job.tokens)
         if self.is_running and digest != self._input_digest:
             self._finish(Progress(), ValueError("the attempt's tokens contradict their digest"))
@@ -181,6 +182,7 @@ class AttemptRunner:
             self._finish(progress._replace(state="finished", fraction=1.0), None)
 
     def handle_boundary(self, key: BoundaryKey, values: Buffer) -> None:
+        self._check_claims()
         digest = hash_boundary(self._generation, key, values)
         message = Boundary(self._generation, *key, self.job.role_id, digest, self._lineage_id)
         verifier, max_queued_bytes = self._context.verifier, self._context.checkpoint_bytes // 4
@@ -201,8 +203,17 @@ class AttemptRunner:
             )
 
     def handle_job_exit(self, error: Exception | None) -> None:
+        self._check_claims()
         if self._final_progress is None:
             self._finish(Progress(), None if self.job.is_cancelled else error)
+
+    def _check_claims(self) -> None:
+        """Call this before using a result of the job. The next report names the lost claim.
+
+        The hash after use is not enough, since the owner may have restored the weights by then.
+        """
+        if self.is_running and self._context.verifier.store.segments.has_lost_claim():
+            self.cancel()
 
     def _finish(self, progress: Progress, error: Exception | None) -> None:
         self._final_progress = progress

@@ -290,7 +290,10 @@ class WorkerStateMachine:
             send_result()
 
     def _report_corrupt_weights(self, chunk_index: int) -> None:
-        self._peer_link.send(messages.CorruptWeights(self.store.generation, chunk_index))
+        if self.store.segments.has_lost_claim():  # The change is no fault.
+            self._reporting.schedule()
+        else:
+            self._peer_link.send(messages.CorruptWeights(self.store.generation, chunk_index))
 
     def _follow_state(self, state: DesiredState) -> None:
         previous = self._state
@@ -437,6 +440,7 @@ class WorkerStateMachine:
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),
             weight_locations=self.store.segments.list_locations(),
+            has_lost_claim=self.store.segments.has_lost_claim(),
             requested_weights=self.step.get_awaited_weights(),
             attempts=tuple(attempt.build_report() for attempt in self.step.attempts.values()),
             sources=self.outbox.build_reports(),

@@ -49,7 +49,9 @@ class _SegmentModel:
             for _ in range(2)
         )
         self._open: frozenset[int] = frozenset()
-        self._announced: frozenset[int] = frozenset()
+        self._announced: frozenset[tuple[int, int]] = frozenset()
+        """Generations with their claim numbers."""
+        self._has_timed_out = False
         self._owner_view: tuple[int, frozenset[int]] = 0, frozenset()
         """Its generation, and the open ones as of its latest DesiredState."""
         self._latest_generation = self._reader_generation = 0
@@ -63,16 +65,24 @@ class _SegmentModel:
             yield f"the owner enters {generation}", partial(self._move_owner, generation)
             yield f"the reader enters {generation}", partial(self._move_reader, generation)
         if self._owner_view[0]:
-            yield "the owner writes its weights", self._write_weights
+            yield "the owner claims its segment", self._claim_segment
+            yield "the owner stops waiting for the lock", self._reclaim_segment
+            if self._owner.own_generation == self._owner_view[0]:
+                yield "the owner writes its weights", self._write_weights
             yield "the owner frees its segment", partial(self._owner.clear_own, self._owner_view[1])
-        if self._reader_generation in self._announced:
-            yield "the reader maps the segment", self._map_segment
+        for generation, number in sorted(self._announced):
+            if generation == self._reader_generation:
+                yield f"the reader maps claim {number}", partial(self._map_segment, number)
         yield "the reader computes", self._read_weights
 
     def get_state(self) -> Hashable:
-        own, reader = self._owner.own, (self._reader_generation, bool(self._mapped))
-        owner = (self._owner_view, self._announced, own and bytes(own.memory))
-        return self._open, self._latest_generation, owner, reader
+        """Claim numbers grow without a limit, so only their equality is part of the state."""
+        own, has_lost_claim = self._owner.own, self._reader.has_lost_claim()
+        number = own and self._owner.get_claim_number(own)
+        announced = frozenset((generation, n == number) for generation, n in self._announced)
+        content = own and (self._owner.own_generation, self._owner.view_chunk(own, 0)[0])
+        reader = (self._reader_generation, bool(self._mapped), has_lost_claim, self._has_timed_out)
+        return self._open, self._latest_generation, self._owner_view, announced, content, reader
 
     def _open_generation(self) -> None:
         self._latest_generation += 1
@@ -86,19 +96,30 @@ class _SegmentModel:
 
     def _move_reader(self, generation: int) -> None:
         self._reader.release_locks()
-        self._reader_generation, self._mapped = generation, None
+        self._reader_generation, self._mapped, self._has_timed_out = generation, None, False
+
+    def _claim_segment(self) -> None:
+        self._owner.claim_own(*self._owner_view)
+
+    def _reclaim_segment(self) -> None:
+        if not self._owner.claim_own(*self._owner_view):
+            self._owner.reclaim_own(self._owner_view[0])
+            self._has_timed_out = True
 
     def _write_weights(self) -> None:
-        if segment := self._owner.claim_own(*self._owner_view):
-            self._owner.view_chunk(segment, 0)[0] = self._owner_view[0]
-            self._announced |= {self._owner_view[0]}
+        segment, generation = self._owner.own, self._owner_view[0]
+        assert segment
+        self._owner.view_chunk(segment, 0)[0] = generation
+        self._announced |= {(generation, self._owner.get_claim_number(segment) or 0)}
 
-    def _map_segment(self) -> None:
+    def _map_segment(self, claim_number: int) -> None:
         segment = self._owner.own and self._reader.open_segment(self._owner.own.location)
-        if segment and self._reader.acquire_segment(segment, self._reader_generation):
+        if segment and self._reader.acquire_segment(segment, claim_number):
             self._mapped = segment
 
     def _read_weights(self) -> None:
+        if self._has_timed_out and self._reader.has_lost_claim():
+            return  # The result is discarded. Without a timeout, the lock must prevent that.
         if self._mapped and (generation := self._reader_generation) in self._open:
             written = self._reader.view_chunk(self._mapped, 0)[0]
             if written != generation:
