@@ -137,6 +137,29 @@ def test_killed_supervisor_is_replaced_and_cleaned_up(tmp_path, enforcement):
     run_scenario(check_launcher, tmp_path, enforcement=enforcement)
 
 
+@pytest.mark.skipif(not can_create_cgroups(), reason="this user cannot create cgroups")
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_processes_in_a_workers_cgroup_end_with_a_killed_supervisor(tmp_path, is_closed):
+    async def check_launcher(harness):
+        harness.launcher.launch("a")
+        await wait_until(lambda: harness.get_events("ready"))
+        supervisor_pid = harness.get_events("supervisor")[0].pid
+        for directory in list_cgroup_directories(supervisor_pid):
+            (worker_directory,) = directory.glob("**/worker-a")
+            (worker_directory / "cgroup.procs").write_text(str(child.pid))
+        os.kill(supervisor_pid, signal.SIGKILL)
+        if is_closed:
+            harness.launcher.close()
+        await wait_until(child.poll)
+        assert child.returncode == -signal.SIGKILL
+
+    with subprocess.Popen(["sleep", "600"]) as child:
+        try:
+            run_scenario(check_launcher, tmp_path, enforcement="cgroup")
+        finally:
+            child.kill()
+
+
 def test_workers_die_with_their_peer(tmp_path, enforcement):
     program = f"""
 import asyncio, pathlib

@@ -63,6 +63,13 @@ class Cgroup:
             except (BlockingIOError, FileNotFoundError):
                 child.remove()  # Another process took it for a leftover before it was locked.
 
+    def kill_orphans(self, owner_pid: int) -> None:
+        """Kill all processes in the groups that `owner_pid` has created here, if it is dead."""
+        for path in self.directories["memory"].glob(f"{OWNED_PREFIX}{owner_pid}-*"):
+            with contextlib.suppress(OSError), _lock_directory(path):
+                for directory, _, _ in os.walk(path):
+                    Cgroup(self.version, {"memory": Path(directory)}).kill_processes()
+
     def remove(self) -> None:
         """Remove this group and its descendants, except those that still contain a process."""
         for root in set(self.directories.values()):

@@ -15,7 +15,7 @@ import msgspec
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
 from burstmesh.launch.caps import select_enforcement
-from burstmesh.launch.cgroups import read_enclosing_cpu_quota
+from burstmesh.launch.cgroups import get_own_cgroup, read_enclosing_cpu_quota
 from burstmesh.launch.environment import parse_passed_names
 from burstmesh.launch.launcher import Launcher, LauncherListener, WorkerExit
 from burstmesh.launch.supervisor_protocol import (
@@ -86,6 +86,13 @@ class LocalLauncher:
                 self._socket.shutdown(socket.SHUT_RDWR)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._process.wait(CLOSE_TIMEOUT_S)
+            self._kill_orphans(self._process.pid)
+
+    def _kill_orphans(self, supervisor_pid: int) -> None:
+        """The workers die with a killed supervisor, but the processes that they started do not."""
+        if self._config.kind == "local" and self._config.enforcement == "cgroup":
+            with contextlib.suppress(OSError):
+                get_own_cgroup().kill_orphans(supervisor_pid)
 
     def _send_request(self, request: msgspec.Struct) -> None:
         if self._writer and not self._writer.is_closing():
@@ -118,6 +125,7 @@ class LocalLauncher:
             logger.warning("the workers' supervisor process ended; restarting it")
             if self._process:
                 self._process.poll()
+                self._kill_orphans(self._process.pid)
 
     async def _run_supervisor(self) -> None:
         self._socket, supervisor_end = socket.socketpair()
