@@ -9,6 +9,8 @@ from burstmesh.config.run import BatchConfig
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import (
     Capacity,
+    Failure,
+    FaultReport,
     Heartbeat,
     LinkReport,
     Overruns,
@@ -28,6 +30,7 @@ from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.engine import build_layout
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.training.partial import StepId
 
 BALLOT = Ballot(1, "a")
 TIMEOUT_S = 2.0
@@ -95,6 +98,16 @@ def test_peers_that_miss_a_failed_peer_before_the_leader_does_keep_their_chunks(
     assert leader.revise_plan(1.0).owners == owners
     del leader.peers["d"]
     assert leader.revise_plan(1.0).owners.keys() == {"a", "b", "c"}
+
+
+@pytest.mark.parametrize("has_other_settings", [False, True])
+def test_a_failure_counts_only_for_the_settings_of_its_step(has_other_settings):
+    leader = Leader([8, 8, 8, 8])
+    plan = leader.revise_plan()
+    step_id = StepId(1, b"", b"before an amendment" if has_other_settings else plan.settings_id)
+    failure = Failure("b", step_id, plan.list_shard_ranges("b")[0], "not finite")
+    leader.change_heartbeat("b", faults=FaultReport(failures=(failure,)))
+    assert (leader.revise_plan(0.1).assignments == plan.assignments) == has_other_settings
 
 
 def test_the_ends_of_a_cut_link_give_up_their_chunks():

@@ -54,7 +54,7 @@ class StepRepair:
             failure
             for heartbeat in peers.values()
             for failure in heartbeat.faults.failures
-            if failure.step_id.step == plan.step
+            if (failure.step_id.step, failure.step_id.settings_id) == (plan.step, plan.settings_id)
         ]
         begun_names = {n for n, h in peers.items() if h.pool.has_begun(plan.step)}
         if new_names := begun_names - self._begun_names:  # A late start predicts no further delay.
