@@ -3,7 +3,9 @@
 from contextlib import nullcontext
 
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.config.run import DataConfig, EvaluationConfig
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.transfer.messages import POOL_PROTOCOL
 from burstmesh.worker import session
@@ -44,3 +46,13 @@ def test_a_queued_launch_of_the_previous_session_displaces_no_current_one():
     current.process.resume()
     simulated.run_step()
     assert [worker.name for worker in simulated.pool.manager.ready] == [current.worker_id]
+
+
+def test_a_worker_joins_a_run_whose_file_lists_exceed_the_limit_on_a_message():
+    simulated = SimulatedPool(1, workers=1)
+    files = ("x" * 4096,) * (POOL_PROTOCOL.max_message_bytes // 4096)
+    data, evaluation = DataConfig(files=files), EvaluationConfig(files=files)
+    simulated.pool.set_run(replace(simulated.scaled_model.run, data=data, evaluation=evaluation))
+    (previous,) = simulated.pool.manager.ready
+    simulated.get_worker(previous).stop("killed")
+    simulated.wait_until(lambda: simulated.pool.manager.ready.keys() - {previous}, 60)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
+from burstmesh.config.run import DataConfig
 from burstmesh.errors import ProtocolError
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
@@ -108,8 +109,9 @@ class WorkerManager:
         return is_beside_peer or worker.host.failure_domain == self._peer_memory.host.failure_domain
 
     def build_setup(self) -> Setup:
+        """Workers read no data, and the lists of files can exceed the limit on a message."""
         run, beacons = self._context.run.get_settings(0), (self._peer_memory.beacon,)
-        run = replace(run, model=self._context.model)
+        run = replace(run, model=self._context.model, data=DataConfig(), evaluation=None)
         fields = (self._context.plan, self._factory_digest, beacons, self._function_sample)
         return Setup(self._context.session_id, run, *fields)
 
