@@ -9,6 +9,7 @@ import resource
 import socket
 import ssl
 import sys
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -389,11 +390,40 @@ async def test_worker_connections_leave_descriptors_for_members(monkeypatch):
 
 @pytest.mark.parametrize("has_handle", [True, False])
 @run_on_loop
+async def test_a_partial_write_of_openssl_loses_no_byte(has_handle, monkeypatch):
+    if not has_handle:
+        monkeypatch.setattr(short_calls, "find_openssl_handle", lambda session: None)
+    elif not short_calls._openssl:
+        pytest.skip("this Python gives no access to OpenSSL")
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link, openssl, write = await a.connect(b), short_calls._openssl, ssl.SSLObject.write
+    monkeypatch.setattr(ssl.SSLObject, "write", lambda session, data: write(session, data[:100]))
+    if has_handle:
+        partial_openssl = SimpleNamespace(
+            SSL_read=openssl.SSL_read,
+            SSL_get_error=openssl.SSL_get_error,
+            SSL_write=lambda handle, data, size: openssl.SSL_write(handle, data, min(size, 100)),
+        )
+        monkeypatch.setattr(short_calls, "_openssl", partial_openssl)
+    link.send(Note(1), payload := os.urandom(5000))
+    await wait_until(lambda: b.messages)
+    assert bytes(b.messages[0][-1]) == payload
+
+
+def test_an_untested_python_is_not_read_through_a_pointer(monkeypatch):
+    monkeypatch.setattr(sys, "version_info", (3, short_calls.NEWEST_TESTED_PYTHON[1] + 1, 0))
+    assert short_calls._load_openssl() is None
+
+
+@pytest.mark.parametrize("has_handle", [True, False])
+@run_on_loop
 async def test_records_keep_the_gil_unless_openssl_is_linked_statically(has_handle, monkeypatch):
     if not has_handle:
         monkeypatch.setattr(short_calls, "find_openssl_handle", lambda session: None)
     elif "_ssl" in sys.builtin_module_names:
         pytest.skip("this Python links OpenSSL statically")
+    elif sys.version_info[:2] > short_calls.NEWEST_TESTED_PYTHON:
+        pytest.skip("this Python is too new for the handle")
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     link, record_sizes = await a.connect(b), []
     read_record = ssl.SSLObject.read

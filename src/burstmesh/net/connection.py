@@ -12,7 +12,7 @@ from burstmesh.memory import has_spill_files
 from burstmesh.net import sockets
 from burstmesh.net.credential import Revocations, get_fork_label, list_credential_digests
 from burstmesh.net.frames import FrameParser, WireProtocol
-from burstmesh.net.short_calls import RecordCipher, receive_bytes, send_bytes
+from burstmesh.net.short_calls import RecordCipher, receive_bytes, send_bytes, write_all
 from burstmesh.runtime import Buffer
 
 BATCH_BYTES = 1 << 17
@@ -207,7 +207,7 @@ class TlsConnection(Connection):
                 if len(part) <= RECORD_BYTES or not has_spill_files():
                     self._cipher.encrypt_records(part)
                 else:
-                    self._session.write(part)
+                    write_all(self._session, part)
             ciphertext = self._outgoing.read()
         super().write(ciphertext)
 

@@ -9,12 +9,16 @@ import ctypes
 import os
 import socket
 import ssl
+import sys
 from ctypes import c_char, c_int, c_size_t, c_ssize_t, c_void_p
 from typing import Any
 
 import numpy as np
 
 from burstmesh.runtime import Buffer
+
+NEWEST_TESTED_PYTHON = (3, 14)
+"""`find_openssl_handle` depends on the layout of a private CPython object."""
 
 _libc = ctypes.PyDLL(None, use_errno=True)
 for _function in (_libc.recv, _libc.send):
@@ -44,7 +48,9 @@ def _check_count(count: int) -> int:
 
 
 def _load_openssl() -> ctypes.PyDLL | None:
-    """Return the OpenSSL that `ssl` uses, unless it is linked statically."""
+    """Return the OpenSSL that `ssl` uses, unless it is linked statically or untested."""
+    if sys.version_info[:2] > NEWEST_TESTED_PYTHON:
+        return None
     try:
         library = ctypes.PyDLL(_ssl.__file__)
         library.SSL_read.argtypes = (c_void_p, c_void_p, c_int)
@@ -86,7 +92,14 @@ class RecordCipher:
         return int(self._session.read(len(buffer), buffer))
 
     def encrypt_records(self, data: Buffer) -> None:
-        """A memory BIO accepts all of `data` at once."""
+        """Write all of `data`, even if the session's mode allows partial writes."""
         handle = self._handle
-        if not (handle and _openssl.SSL_write(handle, _get_address(data), len(data)) > 0):
-            self._session.write(data)
+        count = max(0, _openssl.SSL_write(handle, _get_address(data), len(data))) if handle else 0
+        if count < len(data):
+            write_all(self._session, memoryview(data)[count:])
+
+
+def write_all(session: ssl.SSLObject, data: Buffer) -> None:
+    """Like `SSLObject.write`, which need not take all of `data`."""
+    while data:
+        data = memoryview(data)[session.write(data) :]
