@@ -3,10 +3,12 @@ import re
 import msgspec
 import pytest
 
+from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.errors import InputError
 from burstmesh.model.engines import create_engine
 from burstmesh.model.weights import get_weight_bytes
 from burstmesh.pool.weights.relays import count_stripes
+from burstmesh.worker.amended_plans import check_amended_memory
 from burstmesh.worker.arena import ArenaSizes
 from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
 from tests.support.tasks import create_run
@@ -24,6 +26,27 @@ def create_model(name, engine, precision="mixed"):
     shape = dict(zip(keys, SHAPES[name], strict=True))
     run = create_run(precision, 128, engine=engine, ffn_width=4 * shape["width"], **shape)
     return run, create_engine(run)
+
+
+def amend_batch(run, sequence_count):
+    amendment = Amendment(from_step=5, batch=BatchConfig(sequences=sequence_count))
+    return msgspec.structs.replace(run, amendments=(amendment,))
+
+
+def test_a_larger_batch_is_refused_if_the_next_start_could_not_plan_it():
+    run, engine = create_model("30m", "native")
+    cap_bytes, larger = get_smallest_cap(run, engine), amend_batch(run, 4096)
+    with pytest.raises(InputError, match=r"with 4096 sequences in a step, .* is too small"):
+        check_amended_memory(larger, (), cap_bytes)
+    check_amended_memory(larger, (), get_smallest_cap(larger, engine))
+    check_amended_memory(larger, larger.amendments, cap_bytes)
+    check_amended_memory(amend_batch(run, 64), (), cap_bytes)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the smallest cap grows with the batch")
+def test_an_outvoted_lab_at_the_smallest_cap_can_plan_a_larger_batch():
+    run, engine = create_model("30m", "native")
+    plan_memory(amend_batch(run, 4096), engine, get_smallest_cap(run, engine))
 
 
 @pytest.mark.parametrize("engine_name", ["native", "torch"])

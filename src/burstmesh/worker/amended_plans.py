@@ -1,6 +1,8 @@
-"""The memory plans of a model whose context length an amendment changes."""
+"""The memory plans of a run whose context length or batch an amendment changes."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from burstmesh.config.run import Amendment, RunConfig
 from burstmesh.errors import InputError
@@ -30,9 +32,15 @@ def plan_step_memory(run: RunConfig, step: int, memory_cap_bytes: int) -> Memory
 
 
 def check_amended_memory(
-    run: RunConfig, committed: Iterable[Amendment], memory_cap_bytes: int
+    run: RunConfig, committed: Collection[Amendment], memory_cap_bytes: int
 ) -> None:
-    """Refuse a model change of `run` that is not in `committed`, and that the cap cannot hold."""
+    """Refuse a change of `run` that is not in `committed`, and that the cap cannot hold."""
+    shard_count = run.get_max_shard_count()
+    if shard_count > replace(run, amendments=tuple(committed)).get_max_shard_count():
+        try:  # Every start makes this plan, whose widest sum grows with `shard_count`.
+            plan_memory(run, create_engine(run), memory_cap_bytes)
+        except InputError as error:
+            raise InputError(f"with {shard_count} sequences in a step, {error}") from None
     known = {(amendment.from_step, amendment.model) for amendment in committed}
     for amendment in run.amendments:
         if amendment.model and (amendment.from_step, amendment.model) not in known:
