@@ -51,6 +51,13 @@ CHECKSUMS = {
         "int8",
         5,
     ): "b774a231e92c3ade022cc70b8279186ef765c1aa5f76658c0c307a274034dd50",
+    ("llama-clipped", "mixed", 5): (
+        "8639b88fa79aac3bc91ccd8c84e212584f508d8a96991066bcb721d1bb76d99d"
+    ),
+    ("llama-context", "mixed", 5): (
+        "b8223fd1251c6ee5ec60e0d7b3b82a1380525cbb31c79db3eadec0a83220d1ae"
+    ),
+    ("gpt2-growth", "mixed", 5): "a594ab1a4f8e49f3967e9773f3a78b52bd767d8efc7a148015a692b271320689",
 }
 _RUN = """
 steps = 200
@@ -84,6 +91,12 @@ _OPTIMIZER_KEYS = {
     "delay": "gradient_delay = 1, gradient_resolution = 4",
     "muon": 'name = "muon"',
     "pipelined": 'name = "muon", momentum = 0.9, ns_steps = 4, gradient_delay = 1',
+    "clipped": 'name = "muon", ns_steps = 7, clip_norm = 0.3',
+}
+_AMENDMENTS = {
+    # From about step 182, sequences join the pieces that the first length has left.
+    "context": {170: "model.context_length = 140"},
+    "growth": {190: "batch.sequences = 192", 194: "batch.sequences = 3"},
 }
 _RECIPE_KEYS = {
     '"uint16" }': '"uint16", document_masking = true, separator_token_id = 1 }\nloss.z_loss = 1e-3',
@@ -110,6 +123,8 @@ def write_pinned_run(directory: Path, family: str, precision: str, version: int)
         text = text.replace("warmup_steps = 10", f"warmup_steps = 10, {keys}")
     for index, later in enumerate(later_precisions, 1):
         text += f'[[amendments]]\nfrom_step = {70 * index}\nprecision = "{later}"\n'
+    for step, change in _AMENDMENTS.get(variants, {}).items():
+        text += f"[[amendments]]\nfrom_step = {step}\n{change}\n"
     path.write_text(text)
     return path
 
