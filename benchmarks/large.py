@@ -74,7 +74,7 @@ class MemoryMeter:
 def create_large_run(arguments: argparse.Namespace, model: str) -> RunConfig:
     shape = dict(zip(_SHAPE_KEYS, SHAPES[model], strict=True))
     table = {"family": "llama", "kv_heads": shape["heads"] // 4, "tie_embeddings": True, **shape}
-    optimizer = {"name": "muon", "warmup_steps": 100}
+    optimizer = {"name": "muon", "gradient_resolution": 16, "warmup_steps": 100}
     directory = arguments.directory
     create_run(directory, table, arguments.sequences, None, arguments.precision, optimizer)
     with (path := directory / "run.toml").open("a") as file:  # As in the recipe.

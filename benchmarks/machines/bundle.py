@@ -113,7 +113,8 @@ def create_bundle(arguments: argparse.Namespace) -> None:
     optimizer = parse_settings(arguments.optimizer)
     if bundle.is_pipelined:
         amendment = {"from_step": DELAY_FROM_STEP, "optimizer": {"gradient_delay": 1}}
-        run = create_run(*settings, {"name": "muon"} | optimizer, [amendment])
+        recipe = {"name": "muon", "gradient_resolution": 16}
+        run = create_run(*settings, recipe | optimizer, [amendment])
     else:
         run = create_run(*settings, optimizer)
     peers = [

@@ -114,13 +114,26 @@ def test_muon_lengthens_the_optimizer_pass(tmp_path):
     settings = {"model": MODEL_355M, "batch": {"sequences": 32}}
     adamw, muon = (
         get_prediction(
-            write_run(tmp_path, optimizer={"name": name}, **settings),
+            write_run(tmp_path, optimizer={"name": name, "gradient_resolution": 16}, **settings),
             "--gflops=900",
             "--workers=32",
         )
         for name in ("adamw", "muon")
     )
     assert adamw["step_s"] < muon["step_s"] < adamw["step_s"] + 4
+
+
+def test_finer_resolution_lengthens_the_transfers(tmp_path):
+    settings = {"model": MODEL_355M, "batch": {"sequences": 32}}
+    coarse, fine = (
+        get_prediction(
+            write_run(tmp_path, optimizer={"gradient_resolution": resolution}, **settings),
+            "--gflops=900",
+            "--workers=32",
+        )
+        for resolution in (16, 1024)
+    )
+    assert fine["step_s"] > 1.3 * coarse["step_s"]
 
 
 def test_a_lab_whose_link_would_lengthen_the_step_does_not_count(run_path):

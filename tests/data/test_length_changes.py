@@ -56,8 +56,13 @@ def test_rows_are_contiguous_while_possible_and_repeat_no_input(tmp_path, masks_
     assert len(set(inputs)) == len(inputs) == 7 * (4 * 16 + 5 * 40)
     is_joined = [(np.diff(row.ids) != 1).any() for row in rows]
     assert not any(is_joined[:42]) and is_joined[-1]
-    for row in rows if masks_documents else ():
+    for row in rows:
         assert not row.loss_mask[1:][np.diff(row.ids) != 1].any()
+        assert masks_documents or row.loss_mask[1:][np.diff(row.ids) == 1].all()
+    for start in range(0, len(rows), 7):
+        batch = rows[start : start + 7]
+        weighted_count = sum(row.loss_weight * row.target_count for row in batch)
+        assert weighted_count == pytest.approx(7 * batch[0].targets.size)
 
 
 @pytest.mark.parametrize(

@@ -360,6 +360,40 @@ def test_plan_includes_the_parameters_only_if_a_constant_depends_on_them():
     assert dependent.base_bytes - fixed.base_bytes == 4 * VOCAB_SIZE * (2 * WIDTH + 1)
 
 
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_init_from_is_not_rounded_to_the_dtype_of_the_factory(tmp_path, monkeypatch, dtype):
+    model, run = create_plain_model("norm", 2), create_custom_run("norm", init_from=str(tmp_path))
+    create_blocks, blocks = BLOCKS["norm"], import_factory("test_custom_stages:BLOCKS")
+
+    def create_narrow_blocks():
+        for parameter in nn.Sequential(*(modules := create_blocks())).parameters():
+            parameter.data = parameter.data.to(dtype)
+        return modules
+
+    with torch.no_grad():
+        for parameter in model.parameters():
+            parameter += 1e-3 * torch.rand_like(parameter)
+    save_model(model, tmp_path / "model.safetensors")
+    monkeypatch.setitem(blocks, "norm", create_narrow_blocks)
+    layout = get_layout(run)
+    for version, expected_dtype in {6: torch.float32, 5: dtype}.items():
+        weights = create_initial_weights(replace(run, numerics_version=version), layout)
+        for name, parameter in model[1].named_parameters("1"):
+            actual = torch.tensor(read_tensor(layout, weights, name))
+            assert torch.equal(actual, parameter.to(expected_dtype).float()), name
+
+
+@pytest.mark.parametrize("shape", [(0,), (0, WIDTH), (WIDTH, 0)])
+def test_empty_parameter_is_refused_by_name(monkeypatch, shape):
+    def create_blocks():
+        (block := nn.Identity()).marker = nn.Parameter(torch.empty(shape))
+        return [block]
+
+    monkeypatch.setitem(import_factory("test_custom_stages:BLOCKS"), "norm", create_blocks)
+    with pytest.raises(InputError, match=r"the parameter 1\.marker has no elements"):
+        get_layout(create_custom_run("norm"))
+
+
 def test_buffer_of_init_from_must_be_that_of_the_factory(tmp_path):
     model, run = create_plain_model("norm", 2), create_custom_run("norm", init_from=str(tmp_path))
     layout = get_layout(run)

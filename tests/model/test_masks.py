@@ -17,7 +17,7 @@ from burstmesh.model.tensors import read_tensor
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.training.fixed_point import get_losses
-from tests.support import runs, tasks
+from tests.support import runs, stages, tasks
 from tests.support.kernels import compute_on_every_isa
 from tests.support.oracle import compute_masked_losses, load_pretrained
 from tests.support.pretrained import CONFIGS, UNSET_SHAPE, create_import_run, save_model
@@ -126,3 +126,13 @@ def test_logged_losses_are_means_over_the_targets_that_batch_writes(tmp_path):
     assert step.loss == compute_expected_loss(slice(None))
     assert step.held_out_losses["held-out"] == compute_expected_loss(slice(3), "--held-out")
     assert step.held_out_losses["train-1"] == compute_expected_loss(slice(3, 6), "--held-out")
+
+
+@pytest.mark.parametrize("engine", ["native", "torch"])
+@pytest.mark.parametrize("precision", ["mixed", "full"])
+def test_masked_positions_read_no_unwritten_memory(tmp_path, engine, precision):
+    run = runs.create_run(tmp_path, precision=precision, model={"engine": engine})
+    words = stages.create_tokens(run)
+    words[::3] |= NO_TARGET
+    results = stages.run_stages(run, stages.create_weights(run), encode_masked_row(words, 1.5))
+    assert all(np.isfinite(result).all() for result in results)

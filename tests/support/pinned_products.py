@@ -64,7 +64,7 @@ def compute_int8_digest() -> str:
 def compute_muon_digest() -> str:
     hasher = blake3()
     for shape in [(531, 531), (1100, 211), (211, 1100)]:
-        orthogonalize(matrix := _create_matrix(b"matrix", shape), 5, 3.0)
+        orthogonalize(matrix := _create_matrix(b"matrix", shape), 5, 3.0, shape[0] != shape[1])
         hasher.update(matrix.tobytes())
     return hasher.hexdigest(16)
 

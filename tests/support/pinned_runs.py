@@ -58,6 +58,17 @@ CHECKSUMS = {
         "b8223fd1251c6ee5ec60e0d7b3b82a1380525cbb31c79db3eadec0a83220d1ae"
     ),
     ("gpt2-growth", "mixed", 5): "a594ab1a4f8e49f3967e9773f3a78b52bd767d8efc7a148015a692b271320689",
+    ("gpt2", "mixed", 6): "116ef4e2d2fdbb4042f344e3ff139ab2546378b0bb6f0f5b01ac6581b1f94059",
+    ("gpt2-growth", "mixed", 6): "3abdf42f4408848a51bfb9e7ccabfc7f1960a013968ad556beb14742d0502c82",
+    ("llama-context", "mixed", 6): (
+        "60baf15dc53d645d15498e2d1f465467679e4e6356a0ae627cabcc5c76841c3e"
+    ),
+    ("llama-clipped", "mixed", 6): (
+        "7b26aff93d4b0362d0ff76b65e3ab9c299e38bd94b11b1f70742231c3b2fce79"
+    ),
+    ("llama-pipelined", "int8", 6): (
+        "bcb37369c6c0044005f8b8637ee20459fbd7dbdea93b986c31339fad4742da1b"
+    ),
 }
 _RUN = """
 steps = 200

@@ -26,10 +26,12 @@ def create_tokens(run: RunConfig) -> np.ndarray:
     return np.random.default_rng(1).integers(0, run.model.vocab_size, shape, np.int32)
 
 
-def run_stages(run: RunConfig, weights: list[ChunkWeights]) -> list[np.ndarray]:
+def run_stages(
+    run: RunConfig, weights: list[ChunkWeights], row: np.ndarray | None = None
+) -> list[np.ndarray]:
     """Return the loss, each stage's output and input gradient, and each segment's gradient."""
     engine = create_engine(run)
-    tokens = create_tokens(run)
+    tokens = create_tokens(run) if row is None else row
     sizes = [0] + [stage.memory.output_size for stage in engine.stages]
     activations, gradients = ([create_poisoned(size, "f4") for size in sizes] for _ in range(2))
     saved = [create_workspace(stage.memory.saved_bytes) for stage in engine.stages]

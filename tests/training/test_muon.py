@@ -10,6 +10,7 @@ from ml_dtypes import bfloat16
 
 from burstmesh import api
 from burstmesh.config.fingerprint import get_config_fields
+from burstmesh.config.loader import adopt_numerics_version, format_run_config, load_run_config
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
 from burstmesh.kernels.isa import get_supported_isas
@@ -24,14 +25,14 @@ from burstmesh.reference.verify import recompute_step, verify_directory
 from burstmesh.storage.reader import StoredRun, create_initial_state, read_steps
 from burstmesh.training import muon
 from burstmesh.training.codec import pack
-from burstmesh.training.orthogonalization import orthogonalize
+from burstmesh.training.orthogonalization import has_paired_iterations, orthogonalize
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.transition import Transition
 from tests.support.custom_models import write_custom_run
 from tests.support.kernels import use_isa
 from tests.support.oracle import compute_loss, load_pretrained
 from tests.support.pinned_products import MUON_DIGEST, compute_muon_digest
-from tests.support.runs import create_run, list_checksums
+from tests.support.runs import create_run, list_checksums, write_run
 
 ODD_LLAMA = {"family": "llama", "width": 36, "kv_heads": 1, "ffn_width": 75, "attention_bias": True}
 
@@ -48,20 +49,24 @@ def create_torch_muon(parameters, **settings):
 
 @pytest.mark.parametrize("shape", [(1, 1), (1, 40), (50, 50), (70, 53), (37, 601), (300, 130)])
 @pytest.mark.parametrize("step_count", [1, 4, 5])
-def test_direction_equals_that_of_pytorch(shape, step_count):
+@pytest.mark.parametrize("numerics_version", [5, 6])
+def test_direction_equals_that_of_pytorch(shape, step_count, numerics_version):
     matrix, parameter = create_matrix(shape, decay=0.7), torch.zeros(shape)
     parameter.grad = torch.from_numpy(matrix.astype(np.float32))
     create_torch_muon([parameter], lr=1, ns_steps=step_count).step()
-    orthogonalize(matrix.view(np.uint16), step_count, 0.2 * max(shape) ** 0.5)
+    is_paired = has_paired_iterations(shape, numerics_version)
+    orthogonalize(matrix.view(np.uint16), step_count, 0.2 * max(shape) ** 0.5, is_paired)
     assert np.linalg.norm(matrix + parameter.numpy()) < 0.04 * float(parameter.norm())
 
 
 @pytest.mark.parametrize("step_count", [4, 5, 99])
 @pytest.mark.parametrize("shape", [(2, 3), (8, 32), (8, 8), (96, 40)])
-def test_singular_values_stay_bounded(shape, step_count):
+@pytest.mark.parametrize("numerics_version", [5, 6])
+def test_singular_values_stay_bounded(shape, step_count, numerics_version):
+    is_paired = has_paired_iterations(shape, numerics_version)
     for seed, decay in enumerate(np.linspace(0, 8, 40)):
         matrix = create_matrix(shape, decay, seed)
-        orthogonalize(matrix.view(np.uint16), step_count, 1.0)
+        orthogonalize(matrix.view(np.uint16), step_count, 1.0, is_paired)
         assert 0.6 < np.linalg.norm(matrix.astype(float), 2) < 1.3
 
 
@@ -86,11 +91,8 @@ def list_matrices(name, parameter):
 @pytest.mark.parametrize(
     ("shape", "settings"), [({"family": "gpt2"}, {}), (ODD_LLAMA, {"momentum": 0.8, "ns_steps": 3})]
 )
-@pytest.mark.parametrize(("clip_norm", "tolerance"), [(100.0, 0.06), (0.5, 0.2)])
-def test_training_equals_that_of_pytorch(
-    tmp_path, monkeypatch, shape, settings, clip_norm, tolerance
-):
-    """A clipped step's direction has an estimated factor. test_muon_clipping.py checks its rule."""
+@pytest.mark.parametrize("clip_norm", [100.0, 0.5])
+def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings, clip_norm):
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 1500)
     optimizer = {"name": "muon", "warmup_steps": 0, "schedule": "constant", "clip_norm": clip_norm}
     optimizer |= settings | {"learning_rate": 3e-3, "weight_decay": 1.0}
@@ -121,7 +123,7 @@ def test_training_equals_that_of_pytorch(
         torch_muon.step()
     for name, expected in model.state_dict().items():
         start, actual = initial.state_dict()[name], final.state_dict()[name]
-        assert (actual - expected).norm() < tolerance * (expected - start).norm(), name
+        assert (actual - expected).norm() < 0.06 * (expected - start).norm(), name
 
 
 def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch):
@@ -144,12 +146,16 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
     assert len(calls) == 4 * 3 * 7 * run.model.layers
 
 
-@pytest.mark.parametrize(("change", "repeated_count"), [(None, 0), ("clipped", 0), ("chunk", 1)])
+@pytest.mark.parametrize(
+    ("change", "delay", "repeated_count"),
+    [(None, 0, 0), ("clipped", 1, 0), ("clipped", 0, 14), ("chunk", 0, 1)],
+)
 def test_peer_repeats_only_the_early_directions_whose_inputs_change(
-    tmp_path, monkeypatch, change, repeated_count
+    tmp_path, monkeypatch, change, delay, repeated_count
 ):
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
-    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
+    optimizer = {"name": "muon", "gradient_delay": delay, "gradient_resolution": 16}
+    run = create_run(tmp_path, model=ODD_LLAMA, optimizer=optimizer)
     layout, random, calls = get_layout(run), np.random.default_rng(0), []
     early = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
     state, expected, final = (
@@ -207,6 +213,7 @@ def test_gradient_has_the_bits_of_adamw_and_the_state_is_smaller(tmp_path):
     sizes = []
     for name in ("adamw", "muon"):
         optimizer = {"name": name, "learning_rate": 1e-6, "clip_norm": 100.0}
+        optimizer["gradient_resolution"] = 16
         run = create_run(tmp_path, steps=16, optimizer=optimizer)
         run_reference(run, tmp_path / name, 1)
         paths = (tmp_path / name / "data" / f"{prefix}-16" for prefix in ("gradient", "snapshot"))
@@ -253,6 +260,32 @@ def test_custom_model_needs_and_orthogonalizes_inner_matrices(tmp_path, monkeypa
 def test_invalid_values_are_refused(tmp_path, optimizer):
     with pytest.raises(InputError, match=f"optimizer.{next(iter(optimizer))}"):
         create_run(tmp_path, optimizer=optimizer)
+
+
+@pytest.mark.parametrize(
+    ("settings", "optimizer", "expected_resolution"),
+    [
+        ({}, {"name": "muon"}, 1024),
+        ({"precision": "int8"}, {"name": "muon"}, 1024),
+        ({"precision": "full"}, {"name": "muon"}, 16),
+        ({"numerics_version": 5}, {"name": "muon"}, 16),
+        ({}, {"name": "muon", "gradient_resolution": 16}, 16),
+        ({}, {}, 16),
+    ],
+)
+def test_default_resolution(tmp_path, settings, optimizer, expected_resolution):
+    run = create_run(tmp_path, optimizer=optimizer, **settings)
+    assert run.optimizer.gradient_resolution == expected_resolution
+    (tmp_path / "formatted.toml").write_text(format_run_config(run))
+    assert load_run_config(tmp_path / "formatted.toml") == run
+
+
+@pytest.mark.parametrize("stated", [{}, {"gradient_resolution": 1024}])
+def test_stored_run_keeps_the_default_resolution_of_its_version(tmp_path, stated):
+    stored_run = create_run(tmp_path, numerics_version=5, optimizer={"name": "muon"} | stated)
+    path = write_run(tmp_path, optimizer={"name": "muon"} | stated)
+    assert load_run_config(path, stored_run) == stored_run
+    assert adopt_numerics_version(load_run_config(path), stored_run) == stored_run
 
 
 def test_optimizer_is_fingerprinted_and_cannot_be_amended(tmp_path):

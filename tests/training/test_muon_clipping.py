@@ -5,7 +5,9 @@ import math
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
+from burstmesh.config.run import NUMERICS_VERSION
 from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.training.fixed_point import finish_chunk, quantize_gradient
 from burstmesh.training.state import TrainingState
@@ -16,8 +18,9 @@ SHAPE = (32, 64)
 LAYOUT = Layout([[TensorSpec(name, SHAPE)] for name in ("embedding", "first", "second", "head")])
 
 
-def create_state(**settings):
+def create_state(numerics_version=NUMERICS_VERSION, **settings):
     run = create_run(name="muon", schedule="constant", weight_decay=0.0, **settings)
+    run = replace(run, numerics_version=numerics_version)
     return TrainingState(run, LAYOUT, np.zeros(LAYOUT.size, np.float32))
 
 
@@ -39,8 +42,16 @@ def apply_gradient(state, gradient):
     return transition
 
 
-def test_direction_has_an_estimated_factor_and_momentum_the_exact_one():
-    state, random = create_state(precision="full", learning_rate=1.0), np.random.default_rng(0)
+@pytest.mark.parametrize(
+    ("numerics_version", "delay", "is_estimated"), [(5, 0, True), (6, 1, True), (6, 0, False)]
+)
+def test_direction_has_its_clipping_factor_and_momentum_the_exact_one(
+    numerics_version, delay, is_estimated
+):
+    state = create_state(
+        numerics_version, precision="full", learning_rate=1.0, gradient_delay=delay
+    )
+    random = np.random.default_rng(0)
     parameter = torch.zeros(SHAPE)
     muon = torch.optim.Muon([parameter], 1.0, weight_decay=0.0, adjust_lr_fn="match_rms_adamw")
     momentum, mean_square, is_after_clipping = torch.zeros(SHAPE), 0.0, False
@@ -49,7 +60,7 @@ def test_direction_has_an_estimated_factor_and_momentum_the_exact_one():
         gradient = create_gradient(random, norm)
         matrix = torch.from_numpy(gradient[1]).view(SHAPE)
         max_norm = math.sqrt(mean_square / (1 - 0.95**step)) if is_after_clipping else 1.0
-        parameter.grad = matrix * min(1.0, max_norm / matrix.norm())
+        parameter.grad = matrix * min(1.0, max_norm / matrix.norm() if is_estimated else 1 / norm)
         muon.state[parameter]["momentum_buffer"] = momentum.clone()
         parameter[:] = weights[:] = 0
         muon.step()

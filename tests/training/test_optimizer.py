@@ -247,7 +247,6 @@ def test_first_step_of_a_much_larger_batch_has_the_noise_of_the_next(
     assert first_noise / second_noise == pytest.approx(expected_ratio, rel=0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="rounding noise follows the second moment")
 def test_norm_of_a_much_smaller_gradient_is_accurate():
     state, random = create_state(create_run(sequences=2))
     for _ in range(20):
@@ -255,3 +254,41 @@ def test_norm_of_a_much_smaller_gradient_is_accurate():
     state.set_amendments((Amendment(from_step=21, batch=BatchConfig(sequences=512)),))
     exact, update = run_step(state, random, 0.01)
     assert update.gradient_norm == pytest.approx(np.linalg.norm(exact), rel=0.05)
+
+
+def measure_norm_errors(state, random, scales):
+    results = [run_step(state, random, scale) for scale in scales]
+    return [abs(update.gradient_norm / np.linalg.norm(exact) - 1) for exact, update in results]
+
+
+def test_norm_stays_accurate_after_a_batch_that_lowers_it_64_times():
+    state, random = create_state(create_run(sequences=1))
+    measure_norm_errors(state, random, [0.01] * 20)
+    state.set_amendments((Amendment(from_step=21, batch=BatchConfig(sequences=4096)),))
+    assert max(measure_norm_errors(state, random, [0.01] * 3)) < 0.01
+
+
+@pytest.mark.parametrize("beta2", [0.95, 0.999])
+@pytest.mark.parametrize("drop", [4, 16, 64])
+def test_quantum_follows_an_unannounced_drop_of_the_norm(drop, beta2):
+    state, random = create_state(create_run(betas=(0.9, beta2)))
+    measure_norm_errors(state, random, [0.01] * 20)
+    assert state.clip_factor == 1
+    small_scales = [0.01 / drop] * 30
+    errors = measure_norm_errors(state, random, [*small_scales, 0.01, *small_scales])
+    assert max(errors[1:]) < 0.015
+    measure_norm_errors(state, random, [0.01] * 90)
+    assert state.clip_factor == 1
+
+
+def test_zero_gradient_is_no_drop_of_the_norm():
+    state, random = create_state(create_run())
+    for scale in (0.01, 0.01, 0.0, 0.0):
+        run_step(state, random, scale)
+    assert state.clip_factor == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a step's quantum is chosen before its gradient is known")
+def test_first_norm_of_an_unannounced_drop_is_accurate():
+    state, random = create_state(create_run())
+    assert measure_norm_errors(state, random, [0.01] * 20 + [0.01 / 16])[-1] < 0.05

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh import api
 from burstmesh.config.fingerprint import get_config_fields
@@ -41,7 +42,14 @@ def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
         amendments=ADJACENT_AMENDMENTS,
     )
     assert [run.get_version_step(step) for step in range(1, 10)] == [0, 0, 1, 2, 4, 4, 5, 6, 8]
-    assert [run.get_quantum_shift(step) for step in range(1, 10)] == [0, 0, 1, 1, -2, -2, 2, 3, 2]
+    for version, shifts in {
+        5: [0, 0, 1, 1, -2, -2, 2, 3, 2],
+        6: [0, 0, 2, 2, -2, 2, 6, 4, 2],
+    }.items():
+        assert (
+            list(map(replace(run, numerics_version=version).get_quantum_shift, range(1, 10)))
+            == shifts
+        )
     run_reference(run, tmp_path / "expected", 2)
     expected = list_checksums(tmp_path / "expected")
     for step in range(1, 10):

@@ -21,7 +21,7 @@ from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
 from burstmesh.config.model_inputs import DECLARATION_KEYS, find_declaration_problem
 from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision, select_resumed_source
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
-from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig
+from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig, get_default_resolution
 from burstmesh.config.settings_checks import complete_amendments
 from burstmesh.config.toml import convert_table, format_toml, read_toml
 from burstmesh.errors import InputError
@@ -65,6 +65,8 @@ def load_run_config(
         _add_model_defaults(model)
     _wrap_single_patterns(table)
     run = convert_table(table, RunConfig, path)
+    if "gradient_resolution" not in table.get("optimizer", {}):
+        run = _set_resolution(run, get_default_resolution(run))
     if run.seed >= 2**64:  # MessagePack's limit, which msgspec.Meta cannot express.
         raise InputError(f"{path}: seed = {run.seed} must be below 2^64")
     if problem := _find_model_problem(run.model) or find_declaration_problem(run):
@@ -91,7 +93,11 @@ def adopt_numerics_version(run: RunConfig, stored_run: RunConfig) -> RunConfig:
         return run
     if stored_run.numerics_version == 2 and run.model.init_from:
         run = replace(run, model=replace(run.model, pad_token_id=None))
-    return replace(run, numerics_version=stored_run.numerics_version)
+    adopted = replace(run, numerics_version=stored_run.numerics_version)
+    resolutions = run.optimizer.gradient_resolution, stored_run.optimizer.gradient_resolution
+    if resolutions == (get_default_resolution(run), get_default_resolution(adopted)):
+        return _set_resolution(adopted, get_default_resolution(adopted))
+    return adopted
 
 
 def adopt_pinned_commit(run: RunConfig, stored_run: RunConfig) -> RunConfig:
@@ -100,6 +106,10 @@ def adopt_pinned_commit(run: RunConfig, stored_run: RunConfig) -> RunConfig:
         return run
     source = select_resumed_source(source, stored_run.model.init_from, is_loaded=True)
     return replace(run, model=replace(run.model, init_from=source))
+
+
+def _set_resolution(run: RunConfig, resolution: int) -> RunConfig:
+    return replace(run, optimizer=replace(run.optimizer, gradient_resolution=resolution))
 
 
 def _add_numerics_version(

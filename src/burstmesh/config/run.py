@@ -20,14 +20,23 @@ Schedule = Literal["cosine", "linear", "constant", "wsd"]
 DecayType = Literal["linear", "sqrt", "cosine"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-NumericsVersion = Literal[2, 3, 4, 5]
+NumericsVersion = Literal[2, 3, 4, 5, 6]
 GradientDelay = Annotated[int, msgspec.Meta(ge=0, le=1)]
 GradientResolution = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
 DEFAULT_RESOLUTION = 16
 """The `gradient_resolution` that the exponents of every weight version assume."""
 
-NUMERICS_VERSION: NumericsVersion = 5
+MUON_RESOLUTION = 1024
+"""Muon's default from numerics version 6 on, since its iteration amplifies rounding noise."""
+
+NEW_LENGTH_SHIFT = 4
+"""The quantum shift of a new context length. It suits one that is up to 256 times as long."""
+
+MAX_QUANTUM_SHIFT = 16
+"""Keeps the square of the finest quantum a normal float32."""
+
+NUMERICS_VERSION: NumericsVersion = 6
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
 
 UNSTATED_NUMERICS_VERSION: NumericsVersion = 2
@@ -213,6 +222,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """Adam's denominator divided by quantum * sqrt(shard count), under mixed precision.
 
     Each doubling halves the rounding error and costs one bit a value (journal/gradient-quantum.md).
+    The loader's default is `get_default_resolution`.
     """
 
 
@@ -284,7 +294,7 @@ class ShardSettings(Section, frozen=True, kw_only=True):
     sequence_count: SequenceCount
     held_out_count: SequenceCount | None
     """The sequences of each held-out source."""
-    quantum_shift: Annotated[int, msgspec.Meta(ge=-4, le=16)]
+    quantum_shift: Annotated[int, msgspec.Meta(ge=-4, le=MAX_QUANTUM_SHIFT)]
     """See `RunConfig.get_quantum_shift`."""
 
 
@@ -347,12 +357,20 @@ class RunConfig(Section, frozen=True, kw_only=True):
         """Return how much lower the exponents of the shards of `step` are than their version's.
 
         Those suit DEFAULT_RESOLUTION and the batch size of the version's own step. Rounding noise
-        grows with the root of the size.
+        grows with the root of the size, and the gradient can fall by as much.
         """
         settings = self.get_settings(step)
         resolution = settings.optimizer.gradient_resolution
         shift = resolution.bit_length() - DEFAULT_RESOLUTION.bit_length()
-        version_count = self.get_settings(self.get_version_step(step)).batch.sequences
+        version_step = self.get_version_step(step)
+        version_count = self.get_settings(version_step).batch.sequences
+        if self.numerics_version >= 6:
+            shift += max(0, (settings.batch.sequences // version_count).bit_length() - 1)
+            # The result of `apply_model_amendments` lacks the first length, so no ratio is known.
+            changes = (a.model for a in self.amendments if version_step < a.from_step <= step)
+            if any(change and change.context_length for change in changes):
+                shift += NEW_LENGTH_SHIFT
+            return min(shift, MAX_QUANTUM_SHIFT)
         if self.numerics_version < 4 or settings.batch.sequences <= version_count:
             return shift
         return shift + ((settings.batch.sequences // version_count).bit_length() - 1) // 2
@@ -386,6 +404,11 @@ class RunConfig(Section, frozen=True, kw_only=True):
         if evaluation and (step in (1, settings.steps) or step % evaluation.interval_steps == 0):
             return settings.batch.sequences + evaluation.sequences * evaluation.source_count
         return settings.batch.sequences
+
+
+def get_default_resolution(run: RunConfig) -> int:
+    is_amplified = run.optimizer.name == "muon" and run.precision != "full"
+    return MUON_RESOLUTION if is_amplified and run.numerics_version >= 6 else DEFAULT_RESOLUTION
 
 
 @lru_cache(maxsize=256)

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -28,7 +29,7 @@ from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
-from burstmesh.data.shard_rows import DOCUMENT_END, ShardRow, encode_masked_row
+from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET, ShardRow, encode_masked_row
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
 
@@ -95,7 +96,7 @@ class Corpus:
     def _compute_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
         """Return the positions of the loss group `shards` over its targets, or 0 if it has none.
 
-        Return None if none of its streams has flags.
+        Return None if none of its streams has flags, and no sequence has a masked junction.
         """
         settings, added = run.get_settings(step), list_used_streams(run, step)
         if shards.start:
@@ -103,11 +104,20 @@ class Corpus:
         else:
             names = (source.stream_name for source in settings.data.list_sources() if source.weight)
             streams = [self._open_source(name, added) for name in names]
-        if not any(stream.has_flags for stream in streams):
+        position_count = len(shards) * settings.model.context_length
+        if any(stream.has_flags for stream in streams):
+            rows = self._read_sequences(run, step, shards)
+            target_count = sum(ShardRow(words).target_count for words in rows)
+            return target_count and position_count / target_count
+        if not any(amendment.model for amendment in select_effective(run.amendments, step)):
             return None
-        rows = self._read_sequences(run, step, shards)
-        target_count = sum(ShardRow(words).target_count for words in rows)
-        return target_count and len(shards) * settings.model.context_length / target_count
+        locations = (location for _, location in self._locate_shards(run, step, shards))
+        junction_count = sum(
+            len(_list_masked_junctions(run, pieces))
+            for pieces in locations
+            if not isinstance(pieces, int)
+        )
+        return position_count / (position_count - junction_count) if junction_count else None
 
     def _read_sequences(
         self, run: RunConfig, step: int, shards: Iterable[int]
@@ -119,7 +129,9 @@ class Corpus:
             stream, location = sequence
             if isinstance(location, int):
                 return stream.read_sequence(location, length)
-            return _join_pieces(stream, location, run.data.document_masking)
+            words = _join_pieces(stream, location, run.data.document_masking)
+            words[_list_masked_junctions(run, location)] |= NO_TARGET
+            return words
 
         def fetch_sequence(sequence: _Sequence) -> NDArray[np.int32]:
             if (sequence, length) not in fetched_rows:
@@ -297,6 +309,16 @@ def _join_pieces(
     for part in parts if masks_documents else ():
         part[-1] |= DOCUMENT_END
     return np.concatenate([*parts, stream.read_tokens(last.start, len(last) + 1, stream.has_flags)])
+
+
+def _list_masked_junctions(run: RunConfig, pieces: Sequence[range]) -> list[int]:
+    """Return the index in the joined row of each token that does not follow its predecessor."""
+    indices, index = [], 0
+    for piece, next_piece in pairwise(pieces) if run.numerics_version >= 6 else ():
+        index += len(piece)
+        if piece.stop != next_piece.start:
+            indices.append(index)
+    return indices
 
 
 def _get_loss_group(settings: RunConfig, shard: int) -> range:

@@ -20,6 +20,7 @@ class Piece(NamedTuple):
 class MuonMatrix:
     shape: tuple[int, int]
     pieces: tuple[Piece, ...]
+    """At most one for each chunk."""
 
 
 def list_muon_sizes(run: RunConfig, layout: Layout) -> list[int]:
@@ -52,11 +53,17 @@ def _list_row_counts(model: ModelConfig, tensor: TensorSpec) -> list[int]:
 
 
 def _locate_rows(layout: Layout, tensor: TensorSpec, first_row: int, end_row: int) -> MuonMatrix:
-    columns, pieces = tensor.column_count, []
+    columns = tensor.column_count
+    pieces: dict[int, Piece] = {}
     for segment in layout.tensor_segments[tensor.name]:
         row = max(first_row, segment.first_row)
         if (size := (min(end_row, segment.first_row + segment.row_count) - row) * columns) > 0:
             chunk_start = segment.offset + (row - segment.first_row) * columns
-            spans = [slice(s, s + size) for s in (chunk_start, (row - first_row) * columns)]
-            pieces.append(Piece(layout.chunks[segment.chunk_index], *spans))
-    return MuonMatrix((end_row - first_row, columns), tuple(pieces))
+            matrix_start = (row - first_row) * columns
+            stops = chunk_start + size, matrix_start + size
+            # A tensor's last rows can follow a segment of whole blocks in the same chunk.
+            if previous := pieces.get(segment.chunk_index):
+                chunk_start, matrix_start = previous.chunk_span.start, previous.matrix_span.start
+            spans = map(slice, (chunk_start, matrix_start), stops)
+            pieces[segment.chunk_index] = Piece(layout.chunks[segment.chunk_index], *spans)
+    return MuonMatrix((end_row - first_row, columns), tuple(pieces.values()))

@@ -285,7 +285,8 @@ def _estimate_labs(
     relays = [name for name, lab in zip(names, hardware.labs, strict=True) if lab.has_address]
     shapes = (matrix.shape for matrix in list_muon_matrices(run, layout))
     muon_flops = sum(
-        count_orthogonalization_flops(shape, run.optimizer.ns_steps) for shape in shapes
+        count_orthogonalization_flops(shape, run.optimizer.ns_steps, run.numerics_version)
+        for shape in shapes
     )
     update_s = layout.size * UPDATE_S_PER_VALUE + muon_flops / MUON_FLOPS_PER_S
     peers = {}

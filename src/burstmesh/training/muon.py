@@ -15,8 +15,8 @@ from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
 from burstmesh.runtime import Buffer
 from burstmesh.training.batches import batch_kernels
-from burstmesh.training.optimizer import plan_update
-from burstmesh.training.orthogonalization import Bf16, orthogonalize
+from burstmesh.training.optimizer import Update, plan_update
+from burstmesh.training.orthogonalization import Bf16, has_paired_iterations, orthogonalize
 from burstmesh.training.schedule import get_bias_correction
 from burstmesh.training.state import TrainingState
 
@@ -24,10 +24,17 @@ _ADAMW_RMS = 0.2
 """The typical root mean square of AdamW's direction, which Muon's is scaled to."""
 
 
+def _estimates_clipping(state: TrainingState) -> bool:
+    """Return whether the next step's directions substitute an estimate for `gradient_scale`."""
+    settings = state.run.get_settings(state.step + 1)
+    return settings.numerics_version < 6 or bool(settings.optimizer.gradient_delay)
+
+
 class Direction:
     """The direction of one matrix. It reads the moments, so no piece may be applied before it.
 
-    It depends only on the matrix's own chunks, so a peer computes it while others still arrive.
+    Except for the exact clipping factor, it depends only on the matrix's own chunks, so a peer
+    computes it while others still arrive.
     """
 
     def __init__(
@@ -36,13 +43,20 @@ class Direction:
         matrix: MuonMatrix,
         get_uses: Callable[[Chunk], Sequence[Buffer]],
         square_sums: Sequence[float] | Mapping[int, float],
+        update: Update | None = None,
     ) -> None:
-        """`square_sums` holds `measure_chunk` of the matrix's chunks, by chunk index."""
+        """`square_sums` holds `measure_chunk` of the matrix's chunks, by chunk index.
+
+        `update` is the step's, once all chunks have arrived.
+        """
         self.matrix = matrix
         self._state = state
-        self._update = plan_update(state, [square_sums[p.chunk.index] for p in matrix.pieces])
-        """As if the step's gradient were zero in all other chunks."""
-        self._is_after_clipping = state.clip_factor < 1
+        is_estimated = _estimates_clipping(state)
+        if is_estimated or not update:  # As if the step's gradient were zero in all other chunks.
+            own_sums = [square_sums[piece.chunk.index] for piece in matrix.pieces]
+            update = plan_update(state, own_sums, is_partial=True)
+        self._update = update
+        self._uses_usual_norm = is_estimated and state.clip_factor < 1
         self._uses = [get_uses(piece.chunk) for piece in matrix.pieces]
         self._lock = threading.Lock()
         self._values: dict[int, Bf16] | None = None
@@ -52,6 +66,7 @@ class Direction:
         first, second = self._update, other._update
         return (
             (first.step, first.finish_shift) == (second.step, second.finish_shift)
+            and self._uses_usual_norm == other._uses_usual_norm
             and np.array_equal(first.muon_coefficients, second.muon_coefficients)
             and all(map(operator.is_, chain(*self._uses), chain(*other._uses)))
         )
@@ -90,17 +105,19 @@ class Direction:
         for output, blend in copies:
             output[:] = blend
         scale = _ADAMW_RMS * math.sqrt(max(matrix.shape))
-        orthogonalize(values.reshape(matrix.shape), update.settings.optimizer.ns_steps, scale)
+        step_count = update.settings.optimizer.ns_steps
+        is_paired = has_paired_iterations(matrix.shape, update.settings.numerics_version)
+        orthogonalize(values.reshape(matrix.shape), step_count, scale, is_paired)
         return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
 
     def _estimate_gradient_scale(self) -> float:
-        """Return the substitute for the step's `gradient_scale`, which would need every chunk.
+        """Return the step's `gradient_scale`, or its substitute that needs no other chunk.
 
-        After a clipped step, the gradient of the matrix's chunks is also limited to the running
-        root mean square of its clipped norms. See journal/clipped-muon-steps.md.
+        After a clipped step, the substitute also limits the gradient of the matrix's chunks to the
+        running root mean square of its clipped norms. See journal/clipped-muon-steps.md.
         """
         update, square_sum = self._update, 0.0
-        for chunk, _, _ in self.matrix.pieces if self._is_after_clipping else ():
+        for chunk, _, _ in self.matrix.pieces if self._uses_usual_norm else ():
             second_moment = self._state.get_arrays(chunk)[2]
             means, others = np.split(second_moment, [chunk.matrix_size // BLOCK_SIZE])
             square_sum += BLOCK_SIZE * kernels.sum_values(means) + kernels.sum_values(others)
@@ -127,6 +144,8 @@ class EarlyDirections:
     def add_chunk(self, chunk: Chunk, uses: Sequence[Buffer], square_sum: float) -> list[Direction]:
         """Return the directions that `chunk` completes. Its previous update must be applied."""
         self._uses[chunk.index], self._square_sums[chunk.index] = uses, square_sum
+        if self._state.clip_factor < 1 and not _estimates_clipping(self._state):
+            return []  # This step is probably clipped too, which would repeat every direction.
         matrices = [
             matrix
             for matrix in self._chunk_matrices.get(chunk.index, ())

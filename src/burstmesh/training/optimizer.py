@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import DEFAULT_RESOLUTION, RunConfig
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.stage import Floats
@@ -33,17 +33,22 @@ from burstmesh.training.state import (
     get_quantum_eps,
 )
 
-CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0}
+CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0, 6: 1.0}
 """The minimum ratio of `clip_factor` to its previous value, by numerics version.
 
 A factor that is too small adds rounding error to the first step after a gradient spike, while one
 that is too large only adds bits (journal/numerics-version-3.md). From version 4 on, AdamW's
-stays 1.
+is at least 1.
 """
 MUON_CLIP_FACTOR_DECAY = 0.998
 """A spike of 350 steps doubles the quantum (journal/clipped-muon-steps.md)."""
 MIN_FIRST_MUON_CLIP_FACTOR = 1 / 32
 """Step 1 has no earlier norm that it could exceed, so its factor applies at once, down to this."""
+MIN_GRADIENT_DROP = 2.0
+"""Once the norm is this many times below the second moment's root, the quantum follows the norm."""
+MAX_GRADIENT_DROP = 2.0**16
+GRADIENT_DROP_DECAY = 0.95
+"""The decay of a `clip_factor` above 1, so that a single large gradient does not reset it."""
 
 
 @dataclass(frozen=True)
@@ -61,7 +66,7 @@ class Update:
     """The factor by which clipping multiplies the gradient."""
     clip_factor: float
     """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, with its
-    decrease limited by `_get_min_clip_factor`."""
+    decrease limited by `_get_min_clip_factor`. After a drop of the norm it is that drop."""
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
     muon_coefficients: Floats
@@ -85,12 +90,19 @@ def measure_chunk(state: TrainingState, chunk: Chunk, packed: Sequence[Buffer]) 
     return math.ldexp(square_sum, 2 * excess)
 
 
-def plan_update(state: TrainingState, square_sums: Sequence[float]) -> Update:
+def plan_update(
+    state: TrainingState, square_sums: Sequence[float], is_partial: bool = False
+) -> Update:
+    """With `is_partial`, `square_sums` lacks chunks, and the result cannot be applied."""
     step = state.step + 1
     run = state.run.get_settings(step)
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
     clip_factor = max(gradient_scale, _get_min_clip_factor(state))
+    if run.numerics_version >= 6 and gradient_norm and not is_partial:
+        drop = min(_compute_expected_norm(state) / gradient_norm, MAX_GRADIENT_DROP)
+        if drop > MIN_GRADIENT_DROP * gradient_scale:
+            clip_factor = max(clip_factor, drop)
     learning_rate = get_learning_rate(state.run, step)
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay
@@ -158,7 +170,24 @@ def finish_update(state: TrainingState, update: Update) -> None:
     state.clip_factor = update.clip_factor
 
 
+def _compute_expected_norm(state: TrainingState) -> float:
+    """Return the gradient norm that the quanta of `state` would suit with a `clip_factor` of 1.
+
+    Full precision has finer quanta, so its norm is FULL_PRECISION_FACTOR times lower.
+    """
+    counts = np.zeros(256, np.int64)
+    for chunk in state.layout.chunks:
+        counts += np.bincount(state.get_exponents(chunk).view(np.uint8), minlength=256)
+    exponents = np.arange(256, dtype=np.uint8).view(np.int8).tolist()
+    square_sum = math.fsum(map(math.ldexp, counts.tolist(), (2 * e for e in exponents)))
+    sequence_count = state.run.get_settings(state.step).batch.sequences
+    root = math.sqrt(square_sum * BLOCK_SIZE * sequence_count)
+    return root * DEFAULT_RESOLUTION * state.clip_factor
+
+
 def _get_min_clip_factor(state: TrainingState) -> float:
+    if state.clip_factor > 1:
+        return max(1.0, state.clip_factor * GRADIENT_DROP_DECAY)
     if state.run.optimizer.name != "muon":
         return state.clip_factor * CLIP_FACTOR_DECAYS[state.run.numerics_version]
     return state.clip_factor * MUON_CLIP_FACTOR_DECAY if state.step else MIN_FIRST_MUON_CLIP_FACTOR

@@ -9,6 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.config.run import NumericsVersion
 from burstmesh.kernels.selected import kernels
 from burstmesh.model.native.workspace import Allocator, get_product_bytes, multiply
 from burstmesh.training.batches import batch_kernels
@@ -19,30 +20,42 @@ Bf16 = NDArray[np.uint16]
 _A, _B, _C = 3.4445, -4.7750, 2.0315
 _MIN_NORM = 1e-7
 _MIN_PAIRED_ASPECT_RATIO = 1.5
-"""From this ratio of the sides on, two iterations share one product with X on each side."""
+"""See `has_paired_iterations`."""
 _ROW_PADDING = 32
 """Keeps the values of a column in different cache sets. It changes no bit."""
 
 
-def orthogonalize(matrix: Bf16, step_count: int, scale: float) -> None:
+def has_paired_iterations(shape: tuple[int, ...], numerics_version: NumericsVersion) -> bool:
+    """Return whether two iterations share one product with X on each side.
+
+    That can diverge on a matrix of any size whose rank is low, so only stored runs keep it.
+    """
+    return numerics_version < 6 and max(shape) >= _MIN_PAIRED_ASPECT_RATIO * min(shape)
+
+
+def orthogonalize(matrix: Bf16, step_count: int, scale: float, is_paired: bool = False) -> None:
     """Replace `matrix` by `scale` times the result of `step_count` iterations."""
     _Workspace(counter := Allocator(), *matrix.shape)
     workspace = _Workspace(Allocator(get_scratch(counter.used_bytes)), *matrix.shape)
     workspace.multiply_lower(matrix, matrix, matrix.shape[0] > matrix.shape[1])
     norm = max(math.sqrt(math.fsum(workspace.sums.diagonal().tolist())), _MIN_NORM)
     with batch_kernels():
-        result = _run_iterations(matrix, workspace, step_count, norm, scale)
+        result = _run_iterations(matrix, workspace, step_count, 1 + is_paired, norm, scale)
     if result is not matrix:
         matrix[:] = result
 
 
 def _run_iterations(
-    matrix: Bf16, workspace: "_Workspace", step_count: int, norm: float, scale: float
+    matrix: Bf16,
+    workspace: "_Workspace",
+    step_count: int,
+    group_size: int,
+    norm: float,
+    scale: float,
 ) -> Bf16:
     """`workspace.sums` holds the first R. Return `matrix` or the workspace's copy."""
     gram, factor, second_factor = workspace.squares
     is_tall = matrix.shape[0] > matrix.shape[1]
-    group_size = 2 if max(matrix.shape) >= _MIN_PAIRED_ASPECT_RATIO * min(matrix.shape) else 1
     source, target = matrix, workspace.copy
     for step in range(0, step_count, group_size):
         if step:
@@ -67,9 +80,11 @@ def _run_iterations(
     return source
 
 
-def count_orthogonalization_flops(shape: tuple[int, int], step_count: int) -> int:
+def count_orthogonalization_flops(
+    shape: tuple[int, int], step_count: int, numerics_version: NumericsVersion
+) -> int:
     short, long = sorted(shape)
-    pair_count = step_count // 2 if long >= _MIN_PAIRED_ASPECT_RATIO * short else 0
+    pair_count = step_count // 2 if has_paired_iterations(shape, numerics_version) else 0
     return short**2 * (step_count * (3 * long + short) - 3 * pair_count * (long - short))
 
 

@@ -44,7 +44,7 @@ class Transition:
         self.directions = []
         """Muon's. Any thread may compute them before a chunk needs them."""
         for matrix in state.muon_matrices:
-            direction = Direction(state, matrix, self._get_uses, square_sums)
+            direction = Direction(state, matrix, self._get_uses, square_sums, self.update)
             early = (early_directions or {}).get(matrix)
             self.directions.append(
                 early if early and early.has_same_inputs(direction) else direction

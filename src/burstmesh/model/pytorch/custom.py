@@ -38,6 +38,11 @@ class CustomModel:
             parameter: TensorSpec(name, tuple(parameter.shape))
             for name, parameter in self.modules.named_parameters()
         }
+        if empty_names := [spec.name for spec in specs.values() if 0 in spec.shape]:
+            raise InputError(
+                f"model.factory = {run.model.factory!r}: the parameter {empty_names[0]} has no "
+                "elements; remove it, or make it a buffer"
+            )
         self._stage_specs = [
             {name: specs[parameter] for name, parameter in module.named_parameters()}
             for module in self.modules

@@ -32,7 +32,7 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
     With `is_strict`, refuse a model that workers would not compute as PyTorch does.
     """
     modules = create_seeded_modules(run)
-    problem = _load_checkpoint(modules, run.model.init_from) if run.model.init_from else None
+    problem = _load_checkpoint(run, modules, run.model.init_from) if run.model.init_from else None
     weights = allocate_state_array(layout.size)
     for name, parameter in modules.named_parameters():
         if name not in layout.tensors or layout.tensors[name].shape != parameter.shape:
@@ -59,7 +59,7 @@ def sample_initial_logits(run: RunConfig) -> list[float]:
     try:
         modules = create_seeded_modules(run)
         if run.model.init_from:
-            _load_checkpoint(modules, run.model.init_from)
+            _load_checkpoint(run, modules, run.model.init_from)
         return sample_logits(run, modules)
     except Exception:
         return []
@@ -92,6 +92,15 @@ def export_custom_model(
             ", ".join(omitted_names),
         )
     save_model(modules, str(output_directory / WEIGHTS_FILE_NAME))
+
+
+def find_narrow_parameters(modules: nn.Sequential) -> dict[str, nn.Parameter]:
+    """Return, by name, the parameters whose dtype would round an fp32 value."""
+    return {
+        name: parameter
+        for name, parameter in modules.named_parameters()
+        if parameter.is_floating_point() and parameter.element_size() < 4
+    }
 
 
 def _restrict_state(modules: nn.Sequential) -> list[str]:
@@ -144,10 +153,13 @@ def _clone_partial_views(modules: nn.Sequential) -> None:
             tensor.data = tensor.detach().clone(memory_format=torch.contiguous_format)
 
 
-def _load_checkpoint(modules: nn.Sequential, source: str) -> str | None:
+def _load_checkpoint(run: RunConfig, modules: nn.Sequential, source: str) -> str | None:
     """Load `source`, and describe a buffer in it that workers, which call the factory, lack."""
     path = fetch_model_file(source, WEIGHTS_FILE_NAME)
     buffers = {name: value.clone() for name, value in modules.named_buffers(remove_duplicate=False)}
+    if run.numerics_version >= 6:
+        for parameter in find_narrow_parameters(modules).values():
+            parameter.data = parameter.data.float()
     _restrict_state(modules)
     try:
         load_model(modules, path)

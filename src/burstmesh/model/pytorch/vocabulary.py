@@ -147,6 +147,7 @@ class _OpenHead:
         targets = torch.from_numpy(row.targets).long()
         offsets, log_sums = torch.from_numpy(saved.view(np.float32)).view(2, -1)
         hidden = self._apply_norm(torch.from_numpy(inputs)).detach().to(self._dtype)
+        offsets.zero_()  # A masked position selects no row.
         for segment, matrix in self._matrices.items():
             positions, rows = _select_rows(targets, segment)
             offsets[positions] = (hidden[positions].float() * matrix[rows]).sum(1)
