@@ -1,0 +1,10 @@
+# An amended batch made the worker cap too small for the next start
+
+- **Found by** an independent tester (a model).
+- **Symptom.** At the smallest cap, `amend` accepted a larger batch, and the next start exited with status 2: 134 MiB, where 137 were needed.
+- **Cause.** The widest possible sum grows with the shards of a step, but `amend` planned only for changes of the model.
+- **Fix.** `amend` and `local` make the start's plan if a new amendment raises the shard count, and refuse it with the needed cap.
+- **Failed attempts.** Planning every run for the largest possible batch moved the cap at which a 16M model keeps its weights from 241 to 263 MiB. Doing so only for the smallest cap raises that by 6 to 12 MiB at 355M, and so refuses stored runs at the very cap that their peer had advised.
+- **Open.** An outvoted lab at such a cap must raise it before its next start. `test_an_outvoted_lab_at_the_smallest_cap_can_plan_a_larger_batch` is an expected failure.
+- **Cost.** One more refusal.
+- **Test.** `test_a_larger_batch_is_refused_if_the_next_start_could_not_plan_it`.
