@@ -16,6 +16,8 @@ from burstmesh.errors import MiscomputationError
 from burstmesh.mesh.messages import Fetch, FetchReply, ItemKey
 from burstmesh.mesh.replication.fetch_server import MAX_PENDING_REQUESTS
 from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
+from burstmesh.pool.pool import Pool
+from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -27,6 +29,7 @@ from burstmesh.training.codec import pack, unpack
 from burstmesh.training.fixed_point import finish_chunk
 from burstmesh.training.partial import merge_partials
 from burstmesh.training.record import hash_bytes
+from burstmesh.training.state import list_state_bytes
 
 FIRST_FAULT_STEP = 3
 ROLES = [(1, True), *product([2, 3, 5], [True, False])]
@@ -420,6 +423,55 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(member_count, is_lead
     else:
         wait_for_step(simulation, 9, others)
         assert not any(other.node.replica.fault_count for other in others)
+
+
+@pytest.mark.parametrize("is_first_after_start", [False, True])
+def test_lone_member_finds_its_wrong_conversion(is_first_after_start, monkeypatch, caplog):
+    simulation = start_simulation(1)
+    (peer,), wrong_steps, publish_weights = simulation.peers.values(), [], Pool.publish_weights
+
+    def publish_wrong_weights(pool, step_id, chunk_index, buffer):
+        if chunk_index == 0 and not wrong_steps:
+            buffer = bytes([buffer[0] ^ 1]) + bytes(buffer[1:])
+            wrong_steps.append(step_id.step)
+            simulation.checker.record_memory_fault(peer)
+        publish_weights(pool, step_id, chunk_index, buffer)
+
+    monkeypatch.setattr(Pool, "publish_weights", publish_wrong_weights)
+    if is_first_after_start:
+        peer.stop()
+        peer.start()
+    simulation.finish_run()
+    assert f"two conversions of the weights for step {wrong_steps[0]} differ" in caplog.text
+    assert_only_faulty_peer(simulation, peer)
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_peer_fetches_a_snapshot_again_that_does_not_load(is_lasting, monkeypatch):
+    simulation = start_simulation(3, steps=20)
+    peer, servers = select_peer(simulation, is_leader=False)
+    peer.stop()
+    wait_for_step(simulation, 20, servers)
+    load_snapshot, failed_steps = SnapshotFiles.load, []
+
+    def load_corrupt_file(snapshots, header, state):
+        if failed_steps or header.step < 20:
+            return load_snapshot(snapshots, header, state)
+        failed_steps.append(header.step)
+        simulation.checker.record_disk_damage(peer)
+        simulation.checker.record_memory_fault(peer)
+        name, offset = f"snapshot-{header.step}", sum(list_state_bytes(state.run, state.layout)) - 6
+        for data in [b"damage"] + [peer.disk.read(name, offset, 6)] * (not is_lasting):
+            peer.disk.write(name, offset, data)
+            peer.disk.sync(name)
+            assert data != b"damage" or not load_snapshot(snapshots, header, state)
+        return False
+
+    monkeypatch.setattr(SnapshotFiles, "load", load_corrupt_file)
+    peer.start()
+    simulation.finish_run()
+    assert failed_steps
+    assert_only_faulty_peer(simulation, peer)
 
 
 @pytest.mark.parametrize("snapshot_interval_steps", [2, 3])

@@ -16,7 +16,7 @@ from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.partial import CheckedPartial
-from burstmesh.training.record import hash_bytes
+from burstmesh.transfer.weight_coding import combine_digests, compute_digest
 from tests.simulator.test_planted_bugs import wrap_method
 
 FAULT_NAMES = ("kill", "pause", "partition", "amendment", "bit_flip", "miscomputation", "fork")
@@ -66,7 +66,8 @@ class OverlappingPool:
 
     def get_weights_digest(self, step_id):
         buffers = self._weights[step_id].values()
-        return hash_bytes(b"".join(buffers)) if len(buffers) == len(self._layout.chunks) else None
+        is_complete = len(buffers) == len(self._layout.chunks)
+        return combine_digests(map(compute_digest, buffers)) if is_complete else None
 
     def _deliver_sums(self):
         """A straggler can hold up the oldest step, so either may finish first."""

@@ -23,6 +23,7 @@ from burstmesh.testbed.simulator.runtime import World
 from burstmesh.testbed.simulator.scenario import Scenario, create_scenario
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.partial import CheckedPartial
+from burstmesh.transfer.weight_coding import combine_digests, compute_digest
 from tests.support.shared_links import SharedLinks
 
 TICK_S = 0.25
@@ -83,12 +84,12 @@ class _Work:
 class ModelPool:
     def __init__(self, mesh, peer):
         self._mesh, self._peer, self._lab = mesh, peer, peer.lab
-        self._work, self._shard_s = {}, None
+        self._work, self._shard_s, self._digests = {}, None, {}
         self._rate_error, self._started_at = 1.0, mesh.world.time
         peer.process.call_later(TICK_S, self._advance_work)
 
     def publish_weights(self, step_id, chunk_index, buffer):
-        pass
+        self._digests.setdefault(step_id, []).append(compute_digest(buffer))
 
     def assign(self, step_id, shards, tokens, indices):
         assigned = [other for other_id, other in self._work if other_id == step_id]
@@ -112,7 +113,11 @@ class ModelPool:
         pass
 
     def get_weights_digest(self, step_id):
-        return b"weights"
+        digests, chunks = (
+            self._digests.get(step_id, []),
+            self._peer.node.replica.state.layout.chunks,
+        )
+        return combine_digests(digests) if len(digests) == len(chunks) else None
 
     def set_active(self, is_active):
         pass

@@ -21,8 +21,9 @@ from burstmesh.directory.amendments import load_amended_run, read_committed_amen
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.durable_files import copy_directory_permissions
-from burstmesh.errors import InputError
+from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
+from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.factory_probe import check_factory_is_reproducible
@@ -151,11 +152,20 @@ def open_run(
         return OpenRun(identity, corpus, directory, store, restored)
 
     if member_count is not None:
-        return retry_disk_operation(open_store)
+        return retry_disk_operation(partial(_retry_miscomputation, open_store))
     try:
         return open_store()
     except (WriteError, ReadError) as error:
         raise InputError(str(error)) from None
+
+
+def _retry_miscomputation(open_store: Callable[[], OpenRun]) -> OpenRun:
+    for _ in range(MAX_RESTORE_COUNT - 1):
+        try:
+            return open_store()
+        except MiscomputationError as error:
+            logger.error("this machine is faulty: %s; restoring the state again", str(error))
+    return open_store()
 
 
 def retry_disk_operation(operation: Callable[[], ResultT]) -> ResultT:

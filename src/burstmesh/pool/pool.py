@@ -41,11 +41,11 @@ from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import StepId
-from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import SharedMemory
+from burstmesh.transfer.weight_coding import combine_digests
 
 _DIGESTS_POLL_S = 0.05
 _DIGESTS_TIMEOUT_S = 10.0
@@ -198,7 +198,7 @@ class Pool:
         step, count = self.steps.find_step(step_id), len(self.context.layout.chunks)
         if not step or len(digests := step.weights.store.digests) < count:
             return None
-        return hash_bytes(b"".join(digests[index] for index in range(count)))
+        return combine_digests(digests[index] for index in range(count))
 
     def get_capacity(self) -> PoolCapacity:
         """The mesh asks many times between two reconciliations."""

@@ -5,6 +5,8 @@ difference of bf16 values in the low byte. It is one Zstandard frame: all low by
 and the last byte of a buffer of odd size. journal/weight-deltas.md compares other coders.
 """
 
+from collections.abc import Iterable
+
 import zstandard
 from blake3 import blake3
 
@@ -22,6 +24,11 @@ ENTROPY_PARAMETERS = zstandard.ZstdCompressionParameters(
 
 def compute_digest(buffer: Buffer) -> bytes:
     return blake3(buffer).digest(_DIGEST_BYTES)
+
+
+def combine_digests(digests: Iterable[bytes]) -> bytes:
+    """Return the digest of all weights, given that of each chunk's buffer."""
+    return blake3(b"".join(digests)).digest()
 
 
 def encode_delta(base: Buffer, buffer: Buffer) -> tuple[bytes, bytes]:

@@ -13,7 +13,7 @@ import logging
 import statistics
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
 
@@ -86,6 +86,8 @@ class _Candidate:
     transition: Transition | None = None
     record: StepRecord | None = None
     is_synced: bool = False
+    confirmed_weights: dict[bytes, bool] = field(default_factory=dict)
+    """By the pool's digest of the step's weights: whether a second conversion has given it."""
 
 
 class Replica:
@@ -254,6 +256,26 @@ class Replica:
             self._evaluator = Evaluator(self._verified, self._chunks[self.step])
             self._start_evaluation(self._candidate.digests, needs_weights=False, is_repeat=True)
 
+    def confirm_weights(self, pool_digest: bytes, on_fault: Callable[[str], None]) -> bool:
+        """Return whether a second conversion has given the weights that the pool has used.
+
+        Until then start on it. Stored versions need none, since the checksum covers them.
+        """
+        if self.state.versions or not (candidate := self._candidate):
+            return bool(self.state.versions)
+
+        def compare_digests(digest: bytes) -> None:
+            if digest == pool_digest:
+                candidate.confirmed_weights[pool_digest] = True
+                self._listener.handle_replica_progress()
+            else:
+                on_fault(f"two conversions of the weights for step {self.step} differ")
+
+        if pool_digest not in candidate.confirmed_weights:
+            candidate.confirmed_weights[pool_digest] = False
+            self._verified.hash_weights(compare_digests)
+        return candidate.confirmed_weights[pool_digest]
+
     def publish_weights(self) -> None:
         """Pass the master weights to the listener, if the next step uses them.
 
@@ -308,13 +330,18 @@ class Replica:
         """Replace the state with the stored snapshot of `record`, a later committed step."""
         self._is_changing, self._candidate, self._publication = True, None, None
 
-        def load_snapshot() -> VerifiedState:
+        def load_snapshot() -> VerifiedState | None:
             self.state.set_amendments(record.amendments)
-            is_loaded = self._store.snapshots.load(header, self.state)
-            check_invariant(is_loaded, f"the verified snapshot of step {header.step} has changed")
+            if not self._store.snapshots.load(header, self.state):
+                return None
             return VerifiedState(self._runtime, self.state, self.report_fault)
 
-        def finish_load(verified: VerifiedState) -> None:
+        def finish_load(verified: VerifiedState | None) -> None:
+            if not verified:  # The state is partly overwritten. The peer fetches it again.
+                self._is_changing = False
+                self.report_fault(f"the fetched snapshot of step {header.step} is corrupt")
+                self.restore_state()
+                return
             self._verified = verified
             self._retention.restart_from(header.step)
             self._advance_head(record)

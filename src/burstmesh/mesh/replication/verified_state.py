@@ -24,6 +24,7 @@ from burstmesh.training.optimizer import measure_chunk
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import WeightVersion
+from burstmesh.transfer.weight_coding import combine_digests, compute_digest
 
 QUEUE_COUNT = 3
 """The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
@@ -117,6 +118,17 @@ class VerifiedState:
             return weights
 
         self._run_pass(build_chunk, on_weights)
+
+    def hash_weights(self, on_done: Callable[[bytes], None]) -> None:
+        """Convert the master weights again, and pass on the digest that a pool would have."""
+        digests: list[bytes] = []
+
+        def add_digest(chunk: Chunk, digest: bytes) -> None:
+            digests.append(digest)
+            if chunk is self._chunks[-1]:
+                on_done(combine_digests(digests))
+
+        self._run_pass(lambda chunk: compute_digest(self.state.encode_chunk(chunk)), add_digest)
 
     def verify_chunks(self) -> None:
         self._run_pass(self._create_verifier(), lambda chunk, _: None)

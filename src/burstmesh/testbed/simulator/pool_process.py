@@ -19,6 +19,7 @@ from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.runtime import POLL_INTERVAL_S, ViolationError
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.weight_coding import combine_digests, compute_digest
 
 COLLECTION_THRESHOLD = 100_000
 """With Python's default, the garbage collector scans the queued events too often."""
@@ -27,8 +28,10 @@ COLLECTION_THRESHOLD = 100_000
 class PoolProcess:
     """Implements WorkerPool for the parent."""
 
-    def __init__(self, create_simulation: Callable[[], PoolSimulation]) -> None:
+    def __init__(self, create_simulation: Callable[[], PoolSimulation], chunk_count: int) -> None:
         self.interface = SharedInterface()
+        self._chunk_count = chunk_count
+        self._digests: dict[StepId, list[bytes]] = {}
         self._calls: list[tuple[Any, ...]] = []
         self._capacity = PoolCapacity(0)
         context = multiprocessing.get_context("fork")
@@ -45,6 +48,7 @@ class PoolProcess:
 
     def publish_weights(self, step_id: StepId, chunk_index: int, buffer: Buffer) -> None:
         self._calls.append(("publish_weights", step_id, chunk_index, bytes(buffer)))
+        self._digests.setdefault(step_id, []).append(compute_digest(buffer))
 
     def assign(
         self, step_id: StepId, shards: ShardSet, tokens: Tokens, indices: Collection[int]
@@ -56,6 +60,7 @@ class PoolProcess:
 
     def close_step(self, step_id: StepId) -> None:
         self._calls.append(("close_step", step_id))
+        self._digests.pop(step_id, None)
 
     def set_run(self, run: RunConfig) -> None:
         """The timing simulation has no amendments."""
@@ -63,9 +68,9 @@ class PoolProcess:
     def set_active(self, is_active: bool) -> None:
         self._calls.append(("set_active", is_active))
 
-    def get_weights_digest(self, step_id: StepId) -> bytes:
-        """The timing simulation has no faulty peers."""
-        return b"weights"
+    def get_weights_digest(self, step_id: StepId) -> bytes | None:
+        digests = self._digests.get(step_id, [])
+        return combine_digests(digests) if len(digests) == self._chunk_count else None
 
     def get_capacity(self) -> PoolCapacity:
         return self._capacity

@@ -103,7 +103,8 @@ def simulate_steps(
             )
             fields = (scaled_model, config, lab_profile, faults, lab.megabits_per_s)
             pools[peer] = PoolProcess(
-                partial(PoolSimulation, *fields, world.random.getrandbits(64))
+                partial(PoolSimulation, *fields, world.random.getrandbits(64)),
+                len(scenario.layout.chunks),
             )
             stack.callback(pools[peer].close)
             peer.start_with_pool(pools[peer], rate)
