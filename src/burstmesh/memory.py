@@ -153,7 +153,7 @@ class MemoryBudget:
         """Return whether `byte_count` more fit, and count them until the next measurement."""
         spare_s = (self._limit_bytes - self._used_bytes - byte_count) / _MAX_GROWTH_BYTES_PER_S
         if (now := time.monotonic()) - self._measured_at >= max(spare_s, RECLAIM_INTERVAL_S):
-            heap_bytes = _read_resident_bytes("RssAnon")
+            heap_bytes = read_resident_bytes("RssAnon")
             with self._lock:
                 self._used_bytes, self._measured_at = heap_bytes + self._count_resident_bytes(), now
         with self._lock:
@@ -318,9 +318,9 @@ class MemoryBudget:
 
     def _reclaim_pages(self) -> None:
         """Unmap the spill files' pages, which keep their content, and release freed buffers."""
-        library_bytes, tick_count = _read_resident_bytes("RssFile"), 0
+        library_bytes, tick_count = read_resident_bytes("RssFile"), 0
         while not self._closed.wait(0 if self._freed_ranges else RECLAIM_INTERVAL_S):
-            if _read_resident_bytes("RssFile") - library_bytes > self._window_bytes // 2:
+            if read_resident_bytes("RssFile") - library_bytes > self._window_bytes // 2:
                 self._unmap_spilled_pages()
             deadline = time.monotonic() + RECLAIM_INTERVAL_S
             while self._freed_ranges and time.monotonic() < deadline:
@@ -452,7 +452,7 @@ def _advise_kernel(array: Bytes, advice: int) -> bool:
     return not _libc.madvise(array.ctypes, ctypes.c_size_t(array.size), advice)
 
 
-def _read_resident_bytes(key: str) -> int:
+def read_resident_bytes(key: str) -> int:
     """Return 0 in a sandbox that lacks the status file, or `key` in it."""
     with contextlib.suppress(OSError), open("/proc/self/status", "rb", buffering=0) as file:
         value = file.read(1 << 16).partition(f"{key}:".encode())[2]

@@ -3,8 +3,13 @@
 import os
 from pathlib import Path
 
-from burstmesh.launch import cgroups
+import pytest
+
+from burstmesh.directory.memory_budget import get_command_memory_bytes, get_memory_limit_bytes
+from burstmesh.launch import cgroups, pilot
+from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
+from burstmesh.launch.host_plan import PILOT_BYTES
 
 
 def test_group_is_kept_while_its_owner_lives_whatever_its_process_id(tmp_path, monkeypatch):
@@ -20,6 +25,61 @@ def test_group_is_kept_while_its_owner_lives_whatever_its_process_id(tmp_path, m
     first._locks.close()  # As the death of its owner does.
     parent.create_owned_child().remove()
     assert not list(tmp_path.glob("*/*"))
+
+
+def write_files(directory, texts):
+    for name, text in texts.items():
+        (directory / name).write_text(f"{text}\n")
+
+
+@pytest.mark.parametrize("is_own_limit", [False, True])
+@pytest.mark.parametrize("version", [1, 2])
+def test_only_a_kill_for_the_own_limit_is_an_exceeded_cap(tmp_path, version, is_own_limit):
+    caps = CgroupCaps(Cgroup(version, {"memory": tmp_path}), 2 << 30)
+    texts = {
+        "memory.oom_control": "oom_kill 1",
+        "memory.max_usage_in_bytes": (2 << 30) - 4096 if is_own_limit else 200 << 20,
+        "memory.events": f"oom {int(is_own_limit)}\noom_kill 1",
+    }
+    write_files(tmp_path, texts)
+    assert caps.is_out_of_memory("") == is_own_limit
+
+
+def test_memory_high_limits_a_budget_but_caps_no_worker(tmp_path, monkeypatch):
+    (own := tmp_path / "service").mkdir()
+    write_files(tmp_path, {"memory.max": "max", "memory.high": 400 << 20})
+    write_files(own, {"memory.max": 3 << 30, "memory.high": "max"})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": own})
+    assert get_memory_limit_bytes() == 400 << 20
+    assert cgroups.read_enclosing_memory_limit(is_hard=True) == 3 << 30
+
+
+@pytest.mark.parametrize(
+    ("controller", "limit_name", "statistics"),
+    [
+        ("", "memory.max", "anon {0}\nfile {1}\nshmem {0}"),
+        (
+            "memory",
+            "memory.limit_in_bytes",
+            "shmem 0\ntotal_cache {1}\ntotal_rss {0}\ntotal_shmem {0}",
+        ),
+    ],
+)
+def test_pilots_and_commands_leave_what_other_processes_hold(
+    tmp_path, monkeypatch, controller, limit_name, statistics
+):
+    write_files(tmp_path, {limit_name: 2 << 30, "memory.stat": statistics.format(3 << 28, 1 << 30)})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {controller: tmp_path})
+    monkeypatch.setattr("burstmesh.directory.memory_budget.read_resident_bytes", lambda _: 1 << 20)
+    assert pilot._read_available_bytes() == (512 << 20) - PILOT_BYTES
+    assert get_command_memory_bytes() == 513 << 20
+
+
+@pytest.mark.xfail(strict=True, reason="pilots that start together see none of each other's memory")
+def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
+    write_files(tmp_path, {"memory.max": 2 << 30, "memory.stat": f"anon {2 * PILOT_BYTES}"})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
+    assert pilot._read_available_bytes() + pilot._read_available_bytes() <= 2 << 30
 
 
 def test_mount_points_may_have_any_name(tmp_path, monkeypatch):

@@ -1,25 +1,46 @@
 """A peer trains within its memory budget with the reference's bits, or refuses to start."""
 
+import _multiprocessing
 import contextlib
+import errno
 import json
 import mmap
+import os
 import re
 import shutil
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
+from burstmesh import memory
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import StorageConfig
+from burstmesh.directory import memory_budget
 from burstmesh.errors import InputError
+from burstmesh.launch import caps
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
+from burstmesh.model import factory_probe
+from burstmesh.model.engines import get_layout
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
+from burstmesh.peer.state_cache import StateCache
+from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import verify_directory
+from burstmesh.storage.gradients import GradientFiles
 from tests.support.custom_models import requires_cgroups
 from tests.support.running_peers import kill_peer, wait_for_progress, wait_for_status
 from tests.support.runs import append_text, create_run, run_cli, write_run
+
+WIDE_MODEL_SOURCE = """
+from torch import nn
+
+def create_stages(model):
+    blocks = [nn.Linear(1024, 1024) for _ in range(100)]
+    return [nn.Embedding(model.vocab_size, 1024), *blocks, nn.Linear(1024, model.vocab_size)]
+"""
 
 
 @pytest.fixture
@@ -56,6 +77,108 @@ def find_smallest_budget(directory):
     with pytest.raises(InputError) as refusal:
         OpenedPeer(directory, PeerOptions(memory_bytes=1))
     return int(re.search(r"at least (\d+)MiB", str(refusal.value))[1]) << 20
+
+
+def test_the_default_budget_leaves_room_for_the_local_workers(peer_directory, monkeypatch):
+    limit_bytes = find_smallest_budget(peer_directory)
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
+    assert (
+        OpenedPeer(peer_directory, PeerOptions(workers=0)).budget.sizing.budget_bytes == limit_bytes
+    )
+    with pytest.raises(InputError, match="for the peer and 4 local workers") as refusal:
+        OpenedPeer(peer_directory, PeerOptions(workers=4))
+    limit_bytes = int(re.search(r"at least (\d+)MiB", str(refusal.value))[1]) << 20
+    sizing = OpenedPeer(peer_directory, PeerOptions(workers=4)).budget.sizing
+    assert sizing.budget_bytes + 4 * sizing.memory.verifier_bytes == limit_bytes
+    assert sizing.budget_bytes >= sizing.memory.min_budget_bytes
+
+
+def test_the_peers_of_a_local_mesh_divide_one_limit(tmp_path, monkeypatch):
+    mesh = LocalMesh(create_run(tmp_path), tmp_path / "mesh", MeshSettings(worker_counts=[1, 2, 4]))
+    mesh.__exit__()
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: 6 << 30)
+    used_bytes = 0
+    for peer, worker_count in zip(mesh.peers, mesh.settings.worker_counts, strict=True):
+        monkeypatch.setattr(os, "environ", {**os.environ, **peer.environment})
+        sizing = OpenedPeer(peer.directory, PeerOptions()).budget.sizing
+        used_bytes += sizing.budget_bytes + worker_count * sizing.memory.verifier_bytes
+    assert 0 <= (6 << 30) - used_bytes < len(mesh.peers)
+
+
+def test_the_smallest_budget_covers_the_tokens_of_a_step(tmp_path):
+    run_path = write_run(tmp_path, model={"context_length": 1024})
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    old_budget_bytes = find_smallest_budget(directory := tmp_path / "mesh/a")
+    append_text(directory / "run.toml", "[[amendments]]\nfrom_step = 2\nbatch.sequences = 20480\n")
+    assert find_smallest_budget(directory) > old_budget_bytes + 3 * 4 * 20480 * 1024
+
+
+def test_the_smallest_budget_covers_the_first_start_of_a_custom_model(tmp_path, monkeypatch):
+    (tmp_path / "wide_model.py").write_text(WIDE_MODEL_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    run_path = write_run(
+        tmp_path, model={"family": "custom", "factory": "wide_model:create_stages"}
+    )
+    error = run_cli("plan", run_path, "--peer-memory", "100MB", expected_status=2).stderr
+    needed_bytes = int(re.search(r"at least (\d+)MiB", error)[1]) << 20
+    assert needed_bytes > 20 * get_layout(load_run_config(run_path)).size
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    with pytest.raises(InputError, match=f"at least {needed_bytes >> 20}MiB"):
+        OpenedPeer(tmp_path / "mesh/a", PeerOptions(workers=0, memory_bytes=needed_bytes // 2))
+
+
+def test_one_process_at_a_time_builds_a_whole_custom_model(tmp_path, monkeypatch):
+    run = SimpleNamespace(model=SimpleNamespace(factory="model:create_stages"))
+    threads, description = [], factory_probe._FactoryDescription("", {}, [])
+
+    def describe_factory(*_):
+        threads.append(threading.current_thread())
+        if len(threads) == 3:
+            raise InputError("the last call")
+        return description
+
+    monkeypatch.setattr(factory_probe, "has_legacy_stages", lambda _: False)
+    for name in ("_probe_factory", "_describe_factory"):
+        monkeypatch.setattr(factory_probe, name, describe_factory)
+    with pytest.raises(InputError, match="the last call"):
+        factory_probe.check_factory_is_reproducible(run)
+    assert threads == [threading.current_thread()] * 3
+
+
+def test_a_peer_enters_its_leaf_cgroup_before_it_starts_a_child(peer_directory, monkeypatch):
+    """Under cgroup v2, a group that still has a process cannot cap its children."""
+    calls = []
+    monkeypatch.setattr(caps, "get_own_cgroup", lambda: calls.append("leaf"))
+    monkeypatch.setattr(StateCache, "__enter__", lambda _: calls.append("child"))
+    with contextlib.ExitStack() as resources:
+        OpenedPeer(peer_directory, PeerOptions(), resources)
+    assert calls == ["leaf", "child"]
+
+
+def test_verify_reads_whole_gradients_only_within_its_budget(tmp_path, monkeypatch):
+    run_reference(create_run(tmp_path), tmp_path / "run", 1, 2)
+    read_chunks, has_budgets = GradientFiles.read_chunks, []
+
+    def read_and_record(*arguments):
+        has_budgets.append(bool(memory._budgets))
+        return read_chunks(*arguments)
+
+    monkeypatch.setattr(GradientFiles, "read_chunks", read_and_record)
+    assert verify_directory(tmp_path / "run")[1:] == (2, [])
+    assert has_budgets == [True, True]
+
+
+def test_reference_names_a_full_dev_shm(tmp_path, monkeypatch):
+    import multiprocessing.synchronize  # noqa: F401  It reads the original class.
+
+    def refuse_semaphore(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    run = create_run(tmp_path)
+    monkeypatch.setattr(_multiprocessing, "SemLock", refuse_semaphore)
+    with pytest.raises(InputError, match="/dev/shm: No space left"):
+        run_reference(run, tmp_path / "run", 1, 1)
 
 
 def test_a_context_that_exceeds_the_budget_leaves_a_running_lab_voting(tmp_path):

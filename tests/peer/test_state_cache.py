@@ -26,6 +26,7 @@ from tests.support.meshes import wait_until
 from tests.support.runs import list_checksums, write_run
 
 OPTIMIZER = {"name": "muon", "gradient_delay": 1}
+MIN_FREE_SHARE = state_cache._MIN_FREE_SHARE
 
 
 class CachedRun:
@@ -79,6 +80,7 @@ def cached(tmp_path, monkeypatch):
     monkeypatch.setattr(state_cache, "MIN_PARAMETER_COUNT", 0)
     monkeypatch.setattr(state_cache, "get_vote_digest_path", lambda p: p.with_name("run-cache"))
     monkeypatch.setattr(state_cache, "is_memory_limited", lambda: False)
+    monkeypatch.setattr(state_cache, "_MIN_FREE_SHARE", 0)  # The disk of `tmp_path` is no tmpfs.
     cached = CachedRun(tmp_path)
     cached.train(3)
     remove_snapshots(cached)
@@ -150,6 +152,7 @@ def test_the_cache_hides_no_damage_of_the_disk(cached):
 def test_a_full_tmpfs_leaves_the_state_in_the_heap(cached, monkeypatch, caplog):
     shutil.rmtree(cached.find_files())
     usage = shutil.disk_usage(cached.cache_root)
+    monkeypatch.setattr(state_cache, "_MIN_FREE_SHARE", MIN_FREE_SHARE)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=usage.total // 8))
     assert cached.start_and_abandon() == (3, False)
     assert "has no room" in caplog.text and not any(cached.find_files().iterdir())
@@ -186,6 +189,16 @@ def test_a_start_removes_the_expired_files_of_other_peers(cached, tmp_path, monk
     assert abandoned.exists()
     monkeypatch.setattr(state_cache, "EXPIRY_S", 0)
     assert cached.start_and_abandon() == (3, True) and not abandoned.exists()
+
+
+@pytest.mark.skipif(state_cache.is_memory_limited(), reason="the cgroup has a memory limit")
+def test_an_idle_peer_keeps_its_files_from_expiring(tmp_path):
+    run = load_run_config(write_run(tmp_path, model={"width": 64, "vocab_size": 65536}))
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[0])) as mesh:
+        mesh.wait_for_step(0)
+        (path,) = get_vote_digest_path(tmp_path / "mesh/peer-0").glob(f"{PREFIX}*")
+        changed_at = path.stat().st_ctime
+        wait_until(lambda: path.stat().st_ctime > changed_at + 2)
 
 
 @pytest.mark.skipif(state_cache.is_memory_limited(), reason="the cgroup has a memory limit")

@@ -3,8 +3,8 @@
 import os
 from pathlib import Path
 
-from burstmesh.launch.cgroups import read_enclosing_memory_limit
-from burstmesh.memory import MemoryBudget
+from burstmesh.launch.cgroups import read_enclosing_memory_limit, read_free_memory_bytes
+from burstmesh.memory import MemoryBudget, read_resident_bytes
 from burstmesh.model.stage import Engine
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.transfer.budget import MemoryPlan
@@ -25,6 +25,12 @@ def get_machine_memory_bytes() -> int:
 def get_memory_limit_bytes() -> int:
     """Return the limit of this process's cgroup, or else the machine's memory."""
     return int(min(get_machine_memory_bytes(), read_enclosing_memory_limit()))
+
+
+def get_command_memory_bytes() -> int:
+    """Return that limit, less what other processes hold in the cgroup, such as a running peer."""
+    free_bytes = read_free_memory_bytes() + read_resident_bytes("RssAnon")
+    return int(max(0, min(get_memory_limit_bytes(), free_bytes)))
 
 
 def get_window_bytes(budget_bytes: int) -> int:
@@ -63,6 +69,6 @@ def find_spill_directory(path: Path) -> Path:
 
 def limit_command_memory(path: Path, child_bytes: int = 0) -> MemoryBudget:
     """Return the budget for a command on the run under `path`, beside its child processes."""
-    budget_bytes = get_memory_limit_bytes()
+    budget_bytes = get_command_memory_bytes()
     reserved_bytes = child_bytes + budget_bytes // _COMMAND_RESERVE_DIVISOR
     return create_memory_budget(path, budget_bytes, reserved_bytes, FALLBACK_DIRECTORY)

@@ -45,7 +45,7 @@ class CgroupCaps(Caps):
         self.cgroup.set_cpu_quota(cpus)
 
     def is_out_of_memory(self, error_output: str) -> bool:
-        return self.cgroup.get_oom_kill_count() > 0
+        return self.cgroup.has_exceeded_cap()
 
     def release(self) -> None:
         with contextlib.suppress(OSError):
@@ -86,6 +86,13 @@ class RlimitCaps(Caps):
     def release(self) -> None:
         if self._duty_cycle:
             self._duty_cycle.cancel()
+
+
+def enter_leaf_cgroup(config: LauncherConfig) -> None:
+    """Call it before starting any child, which would keep the workers from getting cgroups."""
+    if config.kind == "local" and config.enforcement in ("auto", "cgroup"):
+        with contextlib.suppress(OSError):  # `select_enforcement` reports the cause.
+            get_own_cgroup()
 
 
 def select_enforcement(config: LauncherConfig) -> tuple[Enforcement, str]:

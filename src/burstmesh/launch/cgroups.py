@@ -16,6 +16,8 @@ LEAF_NAME = "burstmesh-main"
 OWNED_PREFIX = "burstmesh-pid"
 """Earlier versions remove the groups that match "burstmesh-[0-9]*", whatever their locks."""
 PROCESS_DIRECTORY = Path("/proc/self")
+_MAX_CHARGE_BYTES = 1 << 20
+"""A larger allocation fails without a kill, so a group's peak is this close to its exceeded cap."""
 MIN_QUOTA_US = 1_000
 CFS_PERIOD_US = 20_000
 """Bounds how long a throttled worker is unresponsive. See journal/worker-caps.md."""
@@ -141,6 +143,16 @@ class Cgroup:
         name = "memory.events" if self.version == 2 else "memory.oom_control"
         return self._read_key("memory", name, "oom_kill")
 
+    def has_exceeded_cap(self) -> bool:
+        """The kernel also counts a kill for an ancestor's limit, or for the machine's memory."""
+        if not self.get_oom_kill_count():
+            return False
+        if self.version == 2:
+            return self._read_key("memory", "memory.events", "oom") > 0
+        cap_bytes = int(self._read_file("memory", "memory.limit_in_bytes"))
+        paths = self.directories["memory"].glob("memory.*max_usage_in_bytes")  # Also with swap.
+        return any(int(path.read_text()) > cap_bytes - _MAX_CHARGE_BYTES for path in paths)
+
     def _write_file(self, controller: str, name: str, value: object) -> None:
         (self.directories[controller] / name).write_text(str(value))
 
@@ -187,16 +199,35 @@ def read_enclosing_cpu_quota() -> float:
     return cpus
 
 
-def read_enclosing_memory_limit() -> float:
-    """Return the lowest limit, in bytes, of this process's group and its visible ancestors."""
-    directories = _find_own_directories()
+def read_enclosing_memory_limit(is_hard: bool = False) -> float:
+    """Return the lowest limit, in bytes, of this process's group and its visible ancestors.
+
+    Without `is_hard` that includes `memory.high`, above which the kernel throttles a group.
+    """
+    return min((limit_bytes for _, limit_bytes in _read_memory_limits(is_hard)), default=math.inf)
+
+
+def read_free_memory_bytes() -> float:
+    """Return what those limits leave beside their groups' memory that cannot be evicted."""
+    free_bytes = math.inf
+    for path, limit_bytes in _read_memory_limits(is_hard=False):
+        values: dict[str, str] = {}
+        with contextlib.suppress(OSError, ValueError):  # A sandbox may lack the file.
+            values = dict(map(str.split, (path / "memory.stat").read_text().splitlines()))
+        keys = ("total_rss", "total_shmem") if "total_rss" in values else ("anon", "shmem")
+        free_bytes = min(free_bytes, limit_bytes - sum(int(values.get(key, 0)) for key in keys))
+    return free_bytes
+
+
+def _read_memory_limits(is_hard: bool) -> list[tuple[Path, int]]:
+    directories, limits = _find_own_directories(), []
     own = directories.get("memory") or directories.get("")
-    name = "memory.limit_in_bytes" if "memory" in directories else "memory.max"
-    limit_bytes = math.inf
+    names = ["memory.limit_in_bytes" if "memory" in directories else "memory.max"]
     for path in (own, *own.parents) if own else ():
-        with contextlib.suppress(OSError, ValueError):  # Version 2 has "max" for no limit.
-            limit_bytes = min(limit_bytes, int((path / name).read_text()))
-    return limit_bytes
+        for name in names if is_hard else [*names, "memory.high"]:
+            with contextlib.suppress(OSError, ValueError):  # Version 2 has "max" for no limit.
+                limits.append((path, int((path / name).read_text())))
+    return limits
 
 
 @contextlib.contextmanager

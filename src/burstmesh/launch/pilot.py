@@ -13,7 +13,7 @@ from typing import cast
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
-from burstmesh.launch.cgroups import read_enclosing_memory_limit
+from burstmesh.launch.cgroups import read_free_memory_bytes
 from burstmesh.launch.host_plan import PILOT_BYTES, HostPlan
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import LocalLauncher, create_launcher
@@ -94,6 +94,8 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._has_cpu_set = config.worker_cpus >= 1
+        self._available_bytes = _read_available_bytes()
+        """From before this pilot's own processes use any."""
         self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
         self._has_host_plan = asyncio.Event()
         self._planned_roles: tuple[str, ...] = ()
@@ -261,7 +263,7 @@ class Pilot:
         worker_count = self._settings.worker_count
         if not self._has_cpu_set:  # The peer divides only a CPU set's aggregators among steps.
             plan = HostPlan(tuple(o for o in plan.options if o.roles.count(AGGREGATOR_ROLE) == 1))
-        roles = plan.choose_roles(worker_count, _read_available_bytes())
+        roles = plan.choose_roles(worker_count, self._available_bytes)
         if plan.options and roles != (best := plan.options[0]).roles:
             needed_mib = math.ceil((best.get_needed_bytes(worker_count) + PILOT_BYTES) / 2**20)
             self._warn_once(
@@ -360,4 +362,4 @@ class Pilot:
 def _read_available_bytes() -> float:
     """Return the memory that this pilot's workers and aggregators can have together."""
     physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(read_enclosing_memory_limit(), physical_bytes) - PILOT_BYTES
+    return min(read_free_memory_bytes(), physical_bytes) - PILOT_BYTES

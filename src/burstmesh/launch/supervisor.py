@@ -78,7 +78,8 @@ class Supervisor:
             if cpus < len(os.sched_getaffinity(0)):
                 self._cpu_set_cgroup.set_cpu_quota(cpus)
         self._has_enclosing_cap = (
-            setup.worker_count <= 1 and read_enclosing_memory_limit() <= config.memory_cap_bytes
+            setup.worker_count <= 1
+            and read_enclosing_memory_limit(is_hard=True) <= config.memory_cap_bytes
         )
         """Whether the cgroup of a job or a container holds its only worker to the cap."""
         self.is_stopping = False

@@ -45,6 +45,7 @@ from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
+from burstmesh.peer.budget import LOCAL_MESH_VARIABLE
 from burstmesh.peer.control.client import submit_approval
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
 from burstmesh.worker.amended_plans import check_amended_memory
@@ -179,6 +180,11 @@ class LocalMesh:
             paths = [os.path.abspath(sys.path[0]), os.environ.get("PYTHONPATH")]
             for peer in self.peers:
                 peer.environment = {"PYTHONPATH": os.pathsep.join(filter(None, paths))}
+        worker_count = sum(settings.worker_counts) if settings.launcher.kind == "local" else 0
+        for index, peer in enumerate(self.peers):
+            if not settings.get_peer_prefix(index):  # A prefix may select another cgroup.
+                counts = f"{len(self.peers)} {worker_count}"
+                peer.environment = {**peer.environment, LOCAL_MESH_VARIABLE: counts}
         if settings.launcher.kind == "local" and any(settings.worker_counts):
             check_local_workers(run, settings.launcher)
         self._resources = contextlib.ExitStack()

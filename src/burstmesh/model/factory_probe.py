@@ -52,8 +52,7 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
     if not run.model.factory or has_legacy_stages(run):
         return
     request = _Request(run, is_first_start=True)
-    with ThreadPoolExecutor(len(_HASH_SEEDS)) as threads:
-        results = list(threads.map(lambda seed: _probe_factory(request, seed), _HASH_SEEDS))
+    results = [_probe_factory(request, seed) for seed in _HASH_SEEDS]  # Each holds the whole model.
     expected = _describe_factory(request)
     for result in results:
         if keys := find_differing_keys(expected.fields, result.fields):

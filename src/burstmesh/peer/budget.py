@@ -2,6 +2,8 @@
 
 import contextlib
 import logging
+import math
+import os
 import shutil
 from functools import partial
 from pathlib import Path
@@ -16,6 +18,7 @@ from burstmesh.directory import memory_budget
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.directory.startup import (
     compute_identity_fields,
+    find_log_fingerprint,
     open_stored_corpus,
     retry_disk_operation,
 )
@@ -24,7 +27,12 @@ from burstmesh.launch.host_plan import count_versions
 from burstmesh.memory import SLAB_BYTES
 from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
-from burstmesh.peer.memory_use import PeerMemory, estimate_peer_memory
+from burstmesh.peer.memory_use import (
+    PeerMemory,
+    check_budget,
+    estimate_first_start_bytes,
+    estimate_peer_memory,
+)
 from burstmesh.runtime import Runtime
 from burstmesh.storage.reader import find_data
 from burstmesh.storage.space import free_needed_space
@@ -34,6 +42,8 @@ from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offse
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.amended_plans import plan_step_memory
 
+LOCAL_MESH_VARIABLE = "BURSTMESH_LOCAL_MESH"
+"""`local` sets it to its number of peers and its number of local workers, which share one limit."""
 _HEADROOM_SHARE = 0.5
 """A running peer keeps this share of the expected spill files free, since their size varies."""
 
@@ -75,15 +85,29 @@ class PeerBudget:
         self._directory, self._config, self._run = directory, config, run
         self._engine, self._plan, self._member_count = engine, plan, member_count
         self._requested_bytes = requested_bytes
+        local_count = config.pool.workers if config.launcher.kind == "local" else 0
+        counts = os.environ.get(LOCAL_MESH_VARIABLE, f"1 {local_count}")
+        self._peer_count, self._worker_count = map(int, counts.split())
         committed = replace(run, amendments=())
         with contextlib.suppress(InputError, OSError):  # Recovery reports or repairs that.
             committed = replace(run, amendments=read_committed_amendments(directory).amendments)
         known = {(a.from_step, a.model) for a in committed.amendments}
+        known_batches = {(a.from_step, a.batch) for a in committed.amendments}
+        has_new_batch = any(
+            (a.from_step, a.batch) not in known_batches for a in run.amendments if a.batch
+        )
         model_amendments = [a for a in run.amendments if a.model]
         steps = [a.from_step for a in model_amendments if (a.from_step, a.model) not in known]
         # The longest context is first, so that an error names a budget that is enough for all.
         steps = sorted([0, *steps], key=lambda step: -run.get_settings(step).model.context_length)
-        sizings = [self._size_model(run, step) for step in steps]
+        self._start_bytes = estimate_first_start_bytes(run, engine)
+        with contextlib.suppress(InputError, OSError):
+            if self._start_bytes and find_log_fingerprint(directory):
+                self._start_bytes = 0
+        required = run if has_new_batch or len(steps) > 1 else replace(run, amendments=())
+        sizings = [self._size_model(required, step) for step in steps]
+        with contextlib.suppress(InputError):
+            sizings.append(self._size_model(run, 0))
         for step in (0, *(a.from_step for a in committed.amendments if a.model)):
             with contextlib.suppress(InputError):
                 sizings.append(self._size_model(committed, step))
@@ -148,15 +172,25 @@ class PeerBudget:
             engine = create_engine(run.apply_model_amendments(step))
         local_count = self._config.pool.workers if launcher.kind == "local" else 0
         memory = estimate_peer_memory(run, engine, plan, self._member_count, local_count > 0)
-        budget_bytes = memory_budget.get_memory_limit_bytes()
+        subject = _describe_model(run, step) if is_amended else "this model"
+        limit_bytes = memory_budget.get_memory_limit_bytes()
+        min_bytes = max(memory.min_budget_bytes, self._start_bytes)
         if self._requested_bytes is not None:
-            budget_bytes = min(budget_bytes, self._requested_bytes)
-        memory.check_budget(
-            budget_bytes, _describe_model(run, step) if is_amended else "this model"
-        )
-        if self._requested_bytes is None:  # A local worker needs about as much as the verifier.
-            budget_bytes -= local_count * memory.verifier_bytes
-        return ModelSizing(plan, memory, max(budget_bytes, memory.min_budget_bytes))
+            check_budget(
+                budget_bytes := min(limit_bytes, self._requested_bytes), min_bytes, subject
+            )
+            return ModelSizing(plan, memory, budget_bytes)
+        # A local worker needs about as much as the verifier. None runs during a peer's start.
+        worker_bytes = self._worker_count * memory.verifier_bytes
+        running_bytes = self._peer_count * memory.min_budget_bytes + worker_bytes
+        if limit_bytes < (needed_bytes := max(running_bytes, self._peer_count * min_bytes)):
+            peers = "the peer" if self._peer_count == 1 else f"{self._peer_count} peers"
+            raise InputError(
+                f"the memory limit of {format_size(limit_bytes)} is too small: for {peers} and "
+                f"{self._worker_count} local workers, {subject} needs at least "
+                f"{math.ceil(needed_bytes / (1 << 20))}MiB; run fewer, or raise the cgroup's limit"
+            )
+        return ModelSizing(plan, memory, (limit_bytes - worker_bytes) // self._peer_count)
 
     def _count_missing_bytes(self, needed_bytes: int) -> int:
         with contextlib.suppress(OSError):  # The next write reports a failing disk.

@@ -19,6 +19,8 @@ from burstmesh.worker.arena import ArenaSizes
 
 BASE_BYTES = 150 << 20
 """A peer's modules, connections and threads' chunk buffers, beyond `Engine.base_bytes`."""
+_READ_COPY_COUNT = 6
+"""Of a step's tokens: three while they are read, and three steps of a remote corpus's rows."""
 
 
 class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,7 +34,7 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
     """The deltas, the copy for audits, and published weights that are no stored version."""
     sums_bytes: int
     process_bytes: int
-    """The modules, the threads' workspaces and the canary."""
+    """The modules, the threads' workspaces, the canary and the tokens."""
     verifier_bytes: int
 
     @property
@@ -53,13 +55,27 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
         excess_bytes = max(0, self.total_bytes + spare_bytes - budget_bytes)
         return min(excess_bytes, self.total_bytes - self.reserved_bytes)
 
-    def check_budget(self, budget_bytes: int, subject: str = "this model") -> None:
-        if budget_bytes < self.min_budget_bytes:
-            raise InputError(
-                f"the peer's memory budget of {format_size(budget_bytes)} is too small: {subject} "
-                f"needs at least {math.ceil(self.min_budget_bytes / (1 << 20))}MiB; raise "
-                "--peer-memory, or the limit of the peer's cgroup"
-            )
+
+def check_budget(budget_bytes: int, needed_bytes: int, subject: str = "this model") -> None:
+    if budget_bytes < needed_bytes:
+        raise InputError(
+            f"the peer's memory budget of {format_size(budget_bytes)} is too small: {subject} "
+            f"needs at least {math.ceil(needed_bytes / (1 << 20))}MiB; raise "
+            "--peer-memory, or the limit of the peer's cgroup"
+        )
+
+
+def estimate_first_start_bytes(run: RunConfig, engine: Engine) -> int:
+    """Return the peak of a custom model's check against plain PyTorch, which cannot spill."""
+    if not run.model.factory:
+        return 0
+    # The weights, their perturbed copy and the stages' gradient, beside the modules and theirs.
+    array_bytes, logit_bytes = (
+        4 * engine.layout.size,
+        4 * run.model.context_length * run.model.vocab_size,
+    )
+    module_bytes = max(2 * array_bytes, sum(s.memory.unplanned_bytes for s in engine.stages))
+    return BASE_BYTES + engine.base_bytes + 3 * (array_bytes + logit_bytes) + module_bytes
 
 
 def estimate_peer_memory(
@@ -84,6 +100,8 @@ def estimate_peer_memory(
     shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
     workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
+    # One lab may get a whole step. The pool and its audits each hold the tokens of an open step.
+    token_count = max(s.get_max_shard_count() * (s.model.context_length + 2) for s in all_settings)
     return PeerMemory(
         state_bytes=sum(list_state_bytes(run, layout)),
         versions_bytes=has_delay * (STORED_VERSION_COUNT + 1) * version_bytes,
@@ -93,6 +111,7 @@ def estimate_peer_memory(
         process_bytes=BASE_BYTES
         + engine.base_bytes
         + sizes.shared_bytes
+        + 4 * token_count * (2 * open_count + _READ_COPY_COUNT)
         + (QUEUE_COUNT + DIRECTION_QUEUE_COUNT) * workspace_bytes,
         verifier_bytes=memory_budget.estimate_task_bytes(engine, plan)
         + min(plan.sum_bytes, sum_bytes),

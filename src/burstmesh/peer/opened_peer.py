@@ -36,6 +36,7 @@ from burstmesh.directory.startup import (
 )
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.launch.caps import enter_leaf_cgroup
 from burstmesh.mesh.consensus.membership import MemberChange, Membership
 from burstmesh.model.engines import create_engine
 from burstmesh.peer.budget import PeerBudget
@@ -98,6 +99,7 @@ class OpenedPeer:
         self.budget.claim_spill_space()
         self.state_cache = StateCache(directory, self.layout, self.budget.allocator)
         if resources:
+            enter_leaf_cgroup(config.launcher)
             resources.enter_context(self.budget.allocator)
             resources.enter_context(self.state_cache)
         with explain_missing_corpus(directory, run):

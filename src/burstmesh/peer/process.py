@@ -124,6 +124,7 @@ class Peer:
                     self._workers.update_pilots(node, pool)
                     if node.retention.is_idle and opened.budget.poll_disk_shortage():
                         node.retention.free_space()
+                    opened.state_cache.renew_expiry()
                     self._monitor.log_stall()
                     upgrade = upgrader.poll_upgrade()
                     if upgrade and not control.lock.locked() and self._record_upgrade(upgrade):

@@ -117,9 +117,14 @@ class StateCache:
             if self._path and all(numbers):
                 index = msgspec.json.encode(_Index(state.step, state.clip_factor, numbers))
                 (self._path / INDEX_FILE_NAME).write_bytes(index)
-                os.utime(self._path)  # For `_remove_expired`.
             elif self._path:
                 (self._path / INDEX_FILE_NAME).unlink()
+
+    def renew_expiry(self) -> None:
+        """Call it regularly, since `_remove_expired` must count from this process's death."""
+        with contextlib.suppress(OSError):
+            if self._path:
+                os.utime(self._path)
 
     def _map_state(self, directory: Path, run: RunConfig) -> TrainingState | None:
         def map_array(number: int, byte_count: int) -> NDArray[Any]:

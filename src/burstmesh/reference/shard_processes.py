@@ -4,9 +4,10 @@ Threads take the GIL back after every kernel call, which limited 32 of them to b
 cores (journal/monitoring-and-commands.md).
 """
 
+import contextlib
 import mmap
 import multiprocessing
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures.process import BrokenProcessPool
 from typing import Self
 
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.data.parallel import create_process_pool, defer_stop_signals
-from burstmesh.directory.memory_budget import estimate_task_bytes, get_memory_limit_bytes
+from burstmesh.directory.memory_budget import estimate_task_bytes, get_command_memory_bytes
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk, GradientChunk
@@ -64,7 +65,8 @@ class _SharedSum:
         self._gradient_chunk = gradient_chunk
         self._shards = _SharedBuffer(run.get_max_shard_count() // 8 + 1)
         self._packed = _SharedBuffer(get_max_packed_bytes(gradient_chunk.size))
-        self._lock = _CONTEXT.Lock()
+        with _report_semaphore_errors():
+            self._lock = _CONTEXT.Lock()
 
     def add_partial(self, partial: Partial) -> None:
         with self._lock:
@@ -130,7 +132,7 @@ class ShardProcesses:
         # The sums of step 1 are about as large as the weights.
         shared_bytes = 2 * sum(get_weight_bytes(c, run.precision) for c in self.layout.chunks)
         process_bytes = estimate_task_bytes(engine, plan)
-        free_bytes = int(_MAX_MEMORY_SHARE * get_memory_limit_bytes()) - shared_bytes
+        free_bytes = int(_MAX_MEMORY_SHARE * get_command_memory_bytes()) - shared_bytes
         fitting_count = max(1, free_bytes // process_bytes)
         self._process_count = min(process_count, run.get_max_shard_count(), fitting_count)
         self.memory_bytes = shared_bytes + self._process_count * process_bytes
@@ -139,7 +141,8 @@ class ShardProcesses:
     def __enter__(self) -> Self:
         global _runner
         _runner = self._runner
-        self._pool = create_process_pool(self._process_count, "fork")
+        with _report_semaphore_errors():
+            self._pool = create_process_pool(self._process_count, "fork")
         self._other_children = set(multiprocessing.active_children())
         try:
             with defer_stop_signals():
@@ -184,6 +187,16 @@ class ShardProcesses:
                 "if memory ran out, use fewer"
             ) from None
         return [total.take_finished(self._run, step_id.step) for total in self._runner.sums]
+
+
+@contextlib.contextmanager
+def _report_semaphore_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(
+            f"cannot create a semaphore in /dev/shm: {error.strerror}; it needs a few MiB there"
+        ) from None
 
 
 def _plan_process_memory(run: RunConfig, engine: Engine) -> MemoryPlan:

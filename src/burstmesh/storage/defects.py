@@ -38,7 +38,7 @@ def find_file_defects(store: Store, held_step: int) -> Iterator[str]:
         if not (entry := store.log.read_entry(step)):
             continue
         if required_step < step <= held_step and entry.stored_data == StoredData.GRADIENT:
-            is_intact = bool(store.gradients.read_gradient(step, entry.record.gradient_hashes))
+            is_intact = store.gradients.has_gradient(step, entry.record.gradient_hashes)
         else:
             is_intact = not store.gradients.has_corrupt_chunk(step)
         if not is_intact:

@@ -296,6 +296,8 @@ class RecordLog:
         """The last logged step whose state the directory has held."""
         self.member_changes: dict[int, tuple[Member, ...]] = {}
         self._complete_fingerprints: dict[int, bytes] = {}
+        self._distinct_fingerprints: dict[bytes, bytes] = {}
+        """Equal ones share one object, since each holds a list of amendments."""
         self._locations = array("q")
         self._lost_steps: set[int] = set()
         self._corrupt_steps: set[int] = set()
@@ -331,7 +333,8 @@ class RecordLog:
         self._locations.extend([_LOST] * (record.step - len(self._locations)))
         self._locations[record.step - 1] = _get_location(name, scanned.offset)
         if not is_abbreviated(record):
-            self._complete_fingerprints[record.step] = record.fingerprint
+            shared = self._distinct_fingerprints.setdefault(record.fingerprint, record.fingerprint)
+            self._complete_fingerprints[record.step] = shared
         if record.members and record.step > self.founding_step:
             self.member_changes[record.step] = record.members
         if scanned.entry.stored_data != StoredData.NOTHING:

@@ -266,9 +266,19 @@ class Store:
     def archive_log(self) -> None:
         """Abbreviate the records of pruned gradients. Call it on the thread that appends."""
         if self.log.recent_bytes > self.max_recent_log_bytes:
-            first_recent_step = min([self.log.held_step, *self.gradients.list_steps()])
+            snapshots = self.snapshots
+            recent_steps = [
+                self.log.held_step,
+                *self.gradients.list_steps(),
+                *snapshots.list_steps(),
+            ]
             try:
-                self.log.archive_before(first_recent_step, set(self.snapshots.list_all_steps()))
+                # The archive keeps an entry for good, so a removable checkpoint needs its own copy.
+                complete_steps = set(snapshots.list_steps(PERMANENT_PREFIX))
+                for step in snapshots.list_steps(CHECKPOINT_PREFIX):
+                    if self.is_permanent_step(step) or not snapshots.read_log_entry(step):
+                        complete_steps.add(step)
+                self.log.archive_before(min(recent_steps), complete_steps)
             except (WriteError, InputError) as error:
                 logger.warning("not archiving the log yet: %s", error)
 

@@ -100,7 +100,11 @@ def print_plan(
     from burstmesh.directory.amendments import load_amended_run
     from burstmesh.directory.memory_budget import get_memory_limit_bytes
     from burstmesh.model.engines import create_engine
-    from burstmesh.peer.memory_use import estimate_peer_memory
+    from burstmesh.peer.memory_use import (
+        check_budget,
+        estimate_first_start_bytes,
+        estimate_peer_memory,
+    )
     from burstmesh.planning.disk_use import predict_disk_use
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
@@ -125,9 +129,10 @@ def print_plan(
     plans = {m: plan_step_memory(amended_run, s, memory_bytes) for m, s in model_steps.items()}
     memory_plan = plans[run.model]
     peer_use = estimate_peer_memory(amended_run, engine, memory_plan, peer_count)
+    min_budget_bytes = max(peer_use.min_budget_bytes, estimate_first_start_bytes(run, engine))
     if (budget_bytes := parse_size_option("--peer-memory", peer_memory)) is None:
-        budget_bytes = max(get_memory_limit_bytes(), peer_use.min_budget_bytes)
-    peer_use.check_budget(budget_bytes)
+        budget_bytes = max(get_memory_limit_bytes(), min_budget_bytes)
+    check_budget(budget_bytes, min_budget_bytes)
     thread_count = min(get_core_count(), int(sum(worker_counts)))
     has_int8 = run.precision != "full" and run.model.engine == "native"
     if int8_gflops and not has_int8:
@@ -205,7 +210,7 @@ def print_plan(
         print(f"The step is shorter without the pools of peers {', '.join(idle)}")
     _print_memory(memory_plan, worker_memory)
     _print_host_memory(prediction.host, hardware.host_memory_bytes)
-    _print_peer_memory(peer_use, budget_bytes)
+    _print_peer_memory(peer_use, budget_bytes, min_budget_bytes)
     _print_sizes("Disk of a peer, by the last step", disk_use)
     _print_traffic(prediction)
     _print_times(prediction, run.steps, run_s)
@@ -254,11 +259,11 @@ def _print_host_memory(host: "HostSetup", available_bytes: int) -> None:
         print(f"  With {size}, further processes for weights and sums would make it faster.")
 
 
-def _print_peer_memory(memory: "PeerMemory", budget_bytes: int) -> None:
+def _print_peer_memory(memory: "PeerMemory", budget_bytes: int, min_budget_bytes: int) -> None:
     _print_sizes(f"Memory of a peer ({format_size(budget_bytes)})", memory)
     if spilled_bytes := memory.get_spilled_bytes(budget_bytes):
         print(f"  It streams {format_size(spilled_bytes)} of that from spill files on its disk.")
-    print(f"  The smallest budget is {format_size(memory.min_budget_bytes)}.")
+    print(f"  The smallest budget is {format_size(min_budget_bytes)}.")
 
 
 def _print_sizes(heading: str, parts: msgspec.Struct) -> None:

@@ -121,11 +121,10 @@ class FetchServer:
         return store.snapshots.read_chunk(header, key.chunk_index), True
 
     def _read_record(self, step: int) -> StepRecord | None:
-        """Return the logged record, or if that is corrupt, its copy in memory or in a snapshot."""
-        if record := self._store.log.read_record(step) or self._replica.recent_records.get(step):
-            return record
-        is_verified = step in self._retention.snapshot_steps
-        return self._store.read_snapshot_record(step) if is_verified else None
+        """Return the complete record of an offered snapshot, or else the logged or a recent one."""
+        store, is_verified = self._store, step in self._retention.snapshot_steps
+        record = store.read_snapshot_record(step) if is_verified else None
+        return record or store.log.read_record(step) or self._replica.recent_records.get(step)
 
     def _finish_read(self, requester: str, key: ItemKey, result: tuple[bytes | None, bool]) -> None:
         item, is_expected = result
