@@ -102,7 +102,7 @@ def test_archived_run_keeps_its_hashes_and_can_be_recomputed(trained, tmp_path, 
     original_log = StoredRun(trained[1]).store.log
     for step in followed_steps:
         record = stored.store.log.read_record(step)
-        assert is_abbreviated(record) == (step < 48 and step % 16 > 0)
+        assert is_abbreviated(record) == (step < 48)
         assert get_record_hash(record) == hash_record(original_log.read_record(step))
     assert stored.restore_kept_state(32).head.record_hash == hash_record(
         original_log.read_record(32)
