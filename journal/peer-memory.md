@@ -21,7 +21,7 @@ A 1.3B peer took 21.8 GB at 123f9b9, and the target is 16 GB. Muon and the delay
 | **One allocator that maps unlinked files beyond the budget** | Chosen. Callers keep their arrays, the bits cannot change, and a kill leaves nothing |
 | The state in named files on disk, so that a killed peer replays nothing | Not built. Estimated for a step at 1.3B: 14 GB of writes and 53 of reads, against 8 and 20 with the state in memory |
 | Divide the budget in advance, by the estimate | Not built. Step 1's gradient has 2.9 GB and step 2's 2.0, where the estimate has 0.9. The allocator measures the heap instead |
-| Free a 64 MB file only with its last buffer | Temporaries and gradients share files, which would pin an estimated 14 GB. Each freed buffer punches a hole |
+| Free a 64 MB file only with its last buffer | Temporaries and gradients share files, which would pin an estimated 14 GB. Freed buffers leave holes, [in whole folios](bugs/full-disk-ends-spilling-peer-with-sigbus.md) |
 | Reuse a freed version's mapping | Kept for memory: a 77M peer has at most 2,000 page faults a step from step 4 on, against 73,000 in step 2. Dropped for files, whose old pages would be read again |
 
 A cgroup alone would evict the mapped pages. A thread also unmaps them, so that `--peer-memory` bounds the resident set without one.
@@ -90,5 +90,5 @@ A tester found both. `peer/budget.py` now sizes each model with one function, at
 | Execute the peer again | Rejected on paper: the new process may not know an amendment that is not committed yet, and would loop |
 | **Lower the allocator's limit, or else only vote** | Chosen. A worker cap that is too small has the same effect. A committed amendment never keeps a peer from starting |
 
-Spill files are allocated on any thread, and files are removed on the snapshot queue, so a refused spill file cannot wait for space. The peer therefore keeps space free in advance.
+Spill files are allocated on any thread, and files are removed on the snapshot queue, so [not every thread can wait](bugs/refused-spill-file-exceeds-budget.md) for space. The peer therefore keeps space free in advance.
 A start first adds up what it could remove, so that a mistyped `--peer-memory` costs no checkpoint.

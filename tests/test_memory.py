@@ -183,6 +183,16 @@ def test_an_event_loop_does_not_wait_for_a_full_disk(tmp_path, full_budget, monk
     assert [full_budget.take_disk_refusal() for _ in range(2)] == [True, False]
 
 
+@pytest.mark.xfail(strict=True, reason="links cannot pause while the disk refuses spill files")
+def test_received_frames_stay_within_the_budget_on_a_full_disk(tmp_path, full_budget, monkeypatch):
+    async def receive_frames():
+        return [allocate_buffer(MIB) for _ in range(64)]
+
+    SpillDisk(monkeypatch).full_directories.add(tmp_path)
+    frames = asyncio.run(receive_frames())
+    assert sum(str(tmp_path) not in get_mapped_path(frame) for frame in frames) <= 16
+
+
 @pytest.mark.parametrize("allocate", [allocate_state_array, allocate_buffer])
 def test_a_command_tries_another_disk_and_then_fails(tmp_path, monkeypatch, allocate):
     disk, fallback_directory = SpillDisk(monkeypatch), tmp_path / "other"
