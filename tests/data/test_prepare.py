@@ -13,7 +13,7 @@ import pyarrow.parquet
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers, trainers
 
-from burstmesh.data import prepare, prepare_batches, prepare_output
+from burstmesh.data import passages, prepare, prepare_batches, prepare_output
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
@@ -112,6 +112,24 @@ def test_held_out_split_follows_documents(tmp_path: Path, tokenizer_path: str) -
     assert training + held_out == encode_documents(tokenizer_path, DOCUMENTS)
     assert training[-1] == 0
     assert len(held_out) / len(training + held_out) == pytest.approx(0.1, abs=0.01)
+
+
+@pytest.mark.parametrize("repeat_count", [700, 3_000, 30_000])
+def test_held_out_split_joins_no_documents(tmp_path, monkeypatch, repeat_count):
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 9_000)
+    monkeypatch.setattr(passages, "PASSAGE_CHARACTERS", 1_000)
+    (tokenizer := train_tokenizer([], 257)).save(source := str(tmp_path / "bytes.json"))
+    texts = [f"{letter} " * repeat_count for letter in "abcdefgh"]
+    (path := tmp_path / "a.jsonl").write_text("\n".join(json.dumps({"text": t}) for t in texts))
+    prepare_file(path, tmp_path / "output", source, held_out_fraction=0.05)
+    splits = [read_tokens(tmp_path / "output", split) for split in ("train", "held-out")]
+    outputs = [tokenizer.decode(ids, skip_special_tokens=False) for ids in splits]
+    for output in outputs:
+        *documents, remainder = output.split("<|endoftext|>")
+        assert not remainder
+        assert all(len(set(document.split())) <= 1 for document in documents)
+    assert outputs[0].count("<|endoftext|>") == len(texts)
+    assert sorted("".join(outputs).replace("<|endoftext|>", "")) == sorted("".join(texts))
 
 
 def test_resumed_output_is_identical(

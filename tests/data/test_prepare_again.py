@@ -13,6 +13,7 @@ from burstmesh.data.files import list_files
 from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
 from burstmesh.data.tokenizer import PassageEncoder, train_tokenizer
 from burstmesh.errors import InputError
+from tests.support.held_out_split import disable_added_separators
 
 LINES = [json.dumps({"text": f"Call 555-{index:04d} at dawn. " * 10}) for index in range(400)]
 
@@ -110,8 +111,10 @@ def test_job_resumes_after_an_invalid_line_is_corrected(monkeypatch):
     assert 0 < sum(passage_counts) == len(LINES) - finished_line_count < len(LINES)
 
 
-def test_version_1_directory_is_read_and_verified():
-    expected = run_prepare(vocab_size=260)
+def test_version_1_directory_is_read_and_verified(monkeypatch):
+    with monkeypatch.context() as patch:
+        disable_added_separators(patch)
+        expected = run_prepare(vocab_size=260)
     options = {"tokenizer": None, "vocab_size": 260, "eos_token": None, "field": "text"}
     state = {
         "version": 1,
@@ -137,7 +140,9 @@ def test_version_1_directory_is_read_and_verified():
 
 
 def test_version_2_directory_resumes_without_tokenizing_its_parts_again(monkeypatch):
-    expected = run_prepare()
+    with monkeypatch.context() as patch:
+        disable_added_separators(patch)
+        expected = run_prepare()
     state = json.loads(expected["prepare.json"])
     passages = [(json.loads(line)["text"], True) for line in LINES]
     batches = iter(passages[start : start + 18] for start in range(0, len(passages), 18))

@@ -16,6 +16,7 @@ from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
 from burstmesh.data.staged_files import link_if_absent
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
+from tests.support.held_out_split import disable_added_separators
 from tests.support.runs import run_cli
 
 OPTIONS = PrepareOptions(tokenizer="source.json", held_out_fraction=0.1)
@@ -155,6 +156,7 @@ def test_pattern_that_matches_a_directory_reads_its_files():
 
 
 def test_special_token_is_the_separator_unless_the_corpus_has_another(monkeypatch, capsys):
+    disable_added_separators(monkeypatch)
     entries = ["</s>", "<|endoftext|>", *sorted(pre_tokenizers.ByteLevel.alphabet())]
     tokenizer = Tokenizer(models.BPE({entry: index for index, entry in enumerate(entries)}, []))
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)

@@ -19,6 +19,7 @@ from burstmesh.data.prepare_shares import PendingShares, Share
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import PassageEncoder, load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
+from tests.support.held_out_split import disable_added_separators
 from tests.support.runs import run_cli
 
 DOCUMENTS = [f"Barge {index} left the café. " * (1 + index**3 % 29) for index in range(300)]
@@ -218,7 +219,8 @@ def test_corrupt_chunk_is_reported_and_made_again():
 
 
 @pytest.mark.parametrize("options", [OPTIONS, PrepareOptions(vocab_size=270)])
-def test_added_inputs_get_new_files(options, encoded_lengths):
+def test_added_inputs_get_new_files(options, encoded_lengths, monkeypatch):
+    disable_added_separators(monkeypatch)
     write_input("b.jsonl", DOCUMENTS[:200])
     earlier = run_single("output", options)
     run_single("expected", options)

@@ -12,6 +12,7 @@ from burstmesh.data import prepare, prepare_batches, tokenizer_sample
 from burstmesh.data.prepare_inputs import list_inputs
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import load_tokenizer
+from tests.support.held_out_split import disable_added_separators
 from tests.support.http_server import serve_directory
 from tests.support.runs import list_checksums, run_cli
 
@@ -57,7 +58,8 @@ def test_unfinished_corpus_gets_the_tokens_of_its_release(unfinished_corpora, na
     assert resume_corpus(name) == expected
 
 
-def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora):
+def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora, monkeypatch):
+    disable_added_separators(monkeypatch)
     old_names = resume_corpus("strip").keys()
     Path("added.txt").write_text(text := Path("inputs/b.txt").read_text())
     names = resume_corpus("strip", "added.txt").keys() - old_names

@@ -1,5 +1,6 @@
 """A corpus has the ids of each whole document, and represents all of its text."""
 
+import gzip
 import json
 import random
 from pathlib import Path
@@ -134,6 +135,21 @@ def test_lost_text_is_refused_unless_it_is_allowed(kind):
 def test_rare_declared_loss_is_reported(kind, capsys):
     assert prepare_documents(create_lossy_tokenizer(kind), [generate_text(LATIN, 200) + "ψ"])
     assert "cannot encode 1 of" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_short_remainder_may_lose_as_much_as_a_whole_batch(monkeypatch, capsys, is_compressed):
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
+    create_lossy_tokenizer("unknown token").save("source.json")
+    write_documents(["eta " * 250] * 4 + ["ψ eta"], name := "input.jsonl")
+    options = PrepareOptions(tokenizer="source.json")
+    if is_compressed:
+        Path(name := "input.jsonl.gz").write_bytes(gzip.compress(Path("input.jsonl").read_bytes()))
+    else:  # The last share has only the last document.
+        for number in range(1, 6):
+            prepare_share(list_files([name]), Path("output"), options, Share(number, 5))
+    assert prepare_corpus(list_files([name]), Path("output"), options).is_complete
+    assert "warning: the tokenizer cannot encode 1 of" in capsys.readouterr().err
 
 
 def test_error_of_the_tokenizer_is_an_input_error():

@@ -3,14 +3,14 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import cached_property
-from itertools import chain
-from typing import cast
+from typing import TypeAlias, cast
 
 import numpy as np
 from numpy.typing import NDArray
 from tokenizers import AddedToken, Encoding, Tokenizer, normalizers
 
-from burstmesh.data.chat_renderer import TEXT_MARK
+from burstmesh.data.chat_files import ANSWER_END
+from burstmesh.data.chat_marks import TEXT_MARK
 from burstmesh.data.passages import Passage
 from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
 from burstmesh.data.tokenizer import (
@@ -18,24 +18,42 @@ from burstmesh.data.tokenizer import (
     disable_special_tokens,
     encode_texts,
     find_token,
+    list_prefix_tokens,
 )
 from burstmesh.errors import InputError
+
+_Words: TypeAlias = NDArray[np.int32]
 
 
 class ChatEncoder(PassageEncoder):
     """Gives ids with the flag bits of data/shard_rows.py. It appends no separator."""
 
-    def __init__(self, tokenizer: Tokenizer, eos_token: str, allows_unknown: bool) -> None:
-        super().__init__(tokenizer, eos_token, True, allows_unknown)
+    def __init__(
+        self, tokenizer: Tokenizer, eos_token: str, allows_unknown: bool, min_batch_characters: int
+    ) -> None:
+        super().__init__(tokenizer, eos_token, True, allows_unknown, False, min_batch_characters)
         self._source = tokenizer
         # The mask of transformers follows the offsets that this may trim.
         self._tokenizer.post_processor = tokenizer.post_processor
+        self._prefix_tokens = list_prefix_tokens(tokenizer, eos_token)
+        self._conditional_tokens = [
+            token.content
+            for token in tokenizer.get_added_tokens_decoder().values()
+            if token.special and (token.single_word or (token.normalized and tokenizer.normalizer))
+        ]
+        """The special tokens whose matching depends on the adjacent text."""
 
     def encode_passages(
         self, passages: Sequence[Passage]
     ) -> tuple[NDArray[np.unsignedinteger], list[int]]:
         """A token is a target if it overlaps an answer."""
-        texts = [passage.text for passage in passages]
+        prefix_length = sum(map(len, self._prefix_tokens))
+        texts = [
+            item.text[prefix_length : item.end_token_spans[0][0]]
+            if item.is_text_pair
+            else item.text
+            for item in passages
+        ]
         encodings = encode_texts(
             self._tokenizer, ["" if TEXT_MARK in t else t for t in texts], True
         )
@@ -45,16 +63,39 @@ class ChatEncoder(PassageEncoder):
         rows = [encoding.ids for encoding in encodings]
         if self._coverage:
             self._coverage.check_texts([text.replace(TEXT_MARK, "") for text in texts], rows)
-        if not all(token_counts := list(map(len, rows))):
-            raise InputError(f"the tokenizer has no token for {texts[token_counts.index(0)]!r:.80}")
-        words = np.fromiter(chain.from_iterable(rows), np.int32, sum(token_counts))
-        flags, offset = np.full(len(words), NO_TARGET), 0
-        for passage, encoding, count in zip(passages, encodings, token_counts, strict=True):
-            for span in passage.answer_spans:
-                flags[offset:][_find_overlapping_tokens(encoding, *span)] = 0
-            offset += count
-        flags[np.cumsum(token_counts) - 1] |= DOCUMENT_END
-        return (words | flags).astype("<u4"), token_counts
+        words = [
+            (self._flag_text_pair if item.is_text_pair else self._flag_chat)(item, encoding, row)
+            for item, encoding, row in zip(passages, encodings, rows, strict=True)
+        ]
+        token_counts, joined = list(map(len, words)), np.concatenate(words)
+        joined[np.cumsum(token_counts) - 1] |= DOCUMENT_END
+        return joined.astype("<u4"), token_counts
+
+    def _flag_text_pair(self, pair: Passage, encoding: Encoding, ids: list[int]) -> _Words:
+        """Its first and last tokens are added as ids. As text, they would change its words' ids."""
+        prefix_ids = list(map(self._source.token_to_id, self._prefix_tokens))
+        end_id = self._source.token_to_id(pair.text[pair.end_token_spans[0][0] :])
+        words = np.array([*prefix_ids, *ids, end_id], np.int32)
+        start = pair.answer_spans[0][0] - sum(map(len, self._prefix_tokens))
+        first_index = _find_overlapping_tokens(encoding, start, len(pair.text)).start
+        words[: len(prefix_ids) + first_index] |= NO_TARGET
+        words[-1] |= ANSWER_END
+        return words
+
+    def _flag_chat(self, chat: Passage, encoding: Encoding, ids: list[int]) -> _Words:
+        for token in self._conditional_tokens:
+            if ids.count(cast(int, self._source.token_to_id(token))) < chat.text.count(token):
+                raise _describe_divided_token(chat, token)
+        words = np.array(ids, np.int32) | NO_TARGET
+        for span in chat.answer_spans:
+            words[_find_overlapping_tokens(encoding, *span)] &= ~NO_TARGET
+        for start, stop in chat.end_token_spans:
+            indices = _find_overlapping_tokens(encoding, start, stop)
+            is_end_token = words[indices] == self._source.token_to_id(chat.text[start:stop])
+            if not is_end_token.any():
+                raise _describe_divided_token(chat, chat.text[start:stop])
+            words[indices][is_end_token] |= ANSWER_END
+        return words
 
     def count_special_tokens(self, text: str) -> int:
         return text.count(TEXT_MARK)
@@ -73,6 +114,14 @@ class ChatEncoder(PassageEncoder):
         tokenizer.normalizer = normalizers.Sequence([step for step in steps if step is not None])
         tokenizer.model = self._tokenizer.model
         return tokenizer
+
+
+def _describe_divided_token(chat: Passage, token: str) -> InputError:
+    return InputError(
+        f"{chat.location}: the tokenizer does not give the chat template's {token!r} its id, so "
+        "it would be trained on as text; in a copy of the tokenizer's files, make it an added "
+        'token with "normalized" and "single_word" false'
+    )
 
 
 def _find_overlapping_tokens(encoding: Encoding, start: int, stop: int) -> slice:

@@ -9,6 +9,10 @@ from burstmesh.data.formats import CHAT_COMMENT, INDEX_SUFFIX, MASK_SUFFIX
 from burstmesh.data.prepare_batches import Tokens
 from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
 
+ANSWER_END = np.int32(1 << 28)
+"""The token ends an answer. This flag is not stored in the files."""
+_FLAG_BITS = NO_TARGET | DOCUMENT_END | ANSWER_END
+
 
 def find_conversation_ends(words: Tokens) -> NDArray[np.intp]:
     return np.flatnonzero(words & DOCUMENT_END) + 1
@@ -18,7 +22,7 @@ def encode_chat_files(
     name: str, words: Tokens, dtype: np.dtype[np.unsignedinteger]
 ) -> dict[str, bytes]:
     """Return the contents of the token file `name`, its loss mask and its index, by name."""
-    np.save(stream := io.BytesIO(), (words & ~(NO_TARGET | DOCUMENT_END)).astype(dtype))
+    np.save(stream := io.BytesIO(), (words & ~_FLAG_BITS).astype(dtype))
     # The comment replaces a part of the header's padding.
     tokens = stream.getvalue().replace(b" " * len(CHAT_COMMENT) + b"\n", CHAT_COMMENT + b"\n", 1)
     return {
@@ -26,6 +30,20 @@ def encode_chat_files(
         name + INDEX_SUFFIX: find_conversation_ends(words).astype("<u8").tobytes(),
         name: tokens,
     }
+
+
+def count_stop_ids(words: Tokens) -> dict[int, int]:
+    """Return `Part.stop_id_counts`."""
+    ids, counts = np.unique(words[words & ANSWER_END != 0] & ~_FLAG_BITS, return_counts=True)
+    return dict(zip(ids.tolist(), counts.tolist(), strict=True))
+
+
+def list_inner_stop_ids(words: Tokens) -> list[int]:
+    """Return `Part.inner_stop_ids`."""
+    ends = np.flatnonzero(words & ANSWER_END)
+    last_ends = ends[np.searchsorted(ends, find_conversation_ends(words)) - 1]
+    ids = np.setdiff1d(words[ends] & ~_FLAG_BITS, words[last_ends] & ~_FLAG_BITS)
+    return [index for index in ids.tolist() if (words == index).any()]
 
 
 def count_conversations(words: Tokens) -> dict[int, int]:

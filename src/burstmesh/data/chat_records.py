@@ -1,13 +1,24 @@
 """The conversation in one record of `prepare --format chat`."""
 
 import json
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import product
 from typing import Any, NamedTuple, TypeAlias
 
 Message: TypeAlias = dict[str, Any]
 
 MESSAGES_FIELD = "messages"
-OTHER_FIELDS = ("prompt", "completion", "system", "tools", "documents", "chat_template_kwargs")
+OTHER_FIELDS = (
+    *("prompt", "completion", "system"),
+    *("tools", "functions", "documents", "chat_template_kwargs"),
+)
+REASONING_FIELDS = ("reasoning_content", "thinking", "reasoning")
+CALL_FIELDS = ("tool_calls", "function_call")
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function", "ipython")
+_TEXT_PART_TYPES = ("text", "input_text", "output_text")
+_FOREIGN_MASK_FIELDS = ("train", "training", "masked", "loss", "loss_mask")
+"""Other trainers' forms of "weight"."""
 
 
 class RecordError(Exception):
@@ -27,6 +38,7 @@ class Conversation(NamedTuple):
 def parse_conversation(record: dict[str, Any], field: str | None) -> Conversation | None:
     """Return None if the record's messages are null or empty. `field` is that of --field."""
     name, first_answer_index, is_text_pair = field or MESSAGES_FIELD, 0, False
+    repeated_fields = ["prompt"] if field else ["prompt", "completion"]
     if not field and not record.get(name) and record.keys() >= {"prompt", "completion"}:
         prompt, completion = record["prompt"], record["completion"]
         if is_text_pair := isinstance(prompt, str) and isinstance(completion, str):
@@ -34,7 +46,7 @@ def parse_conversation(record: dict[str, Any], field: str | None) -> Conversatio
             completion = [{"role": "assistant", "content": completion}]
         if not (isinstance(prompt, list) and isinstance(completion, list)):
             raise RecordError("'prompt' and 'completion' must be two strings or two message lists")
-        items, first_answer_index = prompt + completion, len(prompt)
+        items, first_answer_index, repeated_fields = prompt + completion, len(prompt), []
     elif name not in record:
         raise RecordError(
             f"expected the field {name!r}, or 'prompt' and 'completion'; "
@@ -48,6 +60,15 @@ def parse_conversation(record: dict[str, Any], field: str | None) -> Conversatio
     if record.get("system") and all(message["role"] != "system" for message in messages):
         messages.insert(0, _parse_message({"role": "system", "content": record["system"]}, 0))
         first_answer_index += 1
+    for key in ("system", *repeated_fields):
+        if not all(
+            any(text.strip() in other for other in _list_texts(messages))
+            for text in _list_texts(record.get(key))
+        ):
+            raise RecordError(
+                f"the messages lack the text of the field {key!r}; move it into them, name two "
+                "lists of messages 'prompt' and 'completion', or remove that field"
+            )
     answer_indices = [
         index
         for index, message in enumerate(messages)
@@ -60,6 +81,63 @@ def parse_conversation(record: dict[str, Any], field: str | None) -> Conversatio
     return Conversation(messages, answer_indices, _parse_variables(record), is_text_pair)
 
 
+def iterate_message_forms(
+    messages: list[Message], prefers_objects: bool
+) -> Iterator[list[Message]]:
+    """Yield `messages`, and the same messages in the other forms that templates require.
+
+    In those, one text part is a string, JSON arguments are an object, or absent content is "" or
+    None. With `prefers_objects`, the forms with objects come first.
+    """
+    forms, decodings = [], (prefers_objects, not prefers_objects)
+    for content, joins_part, decodes_arguments in product(
+        (..., "", None), (False, True), decodings
+    ):
+        form = []
+        for message in map(dict, messages):
+            if content is not ...:
+                message.setdefault("content", content)
+            if joins_part and isinstance(parts := message.get("content"), list) and len(parts) < 2:
+                message["content"] = parts[0]["text"] if parts else ""
+            if decodes_arguments:
+                message |= {k: _decode_arguments(message[k]) for k in CALL_FIELDS if k in message}
+            form.append(message)
+        if form not in forms:
+            forms.append(form)
+            yield form
+
+
+def _decode_arguments(value: Any) -> Any:
+    if isinstance(value, list):
+        return list(map(_decode_arguments, value))
+    if isinstance(value.get("function"), dict):
+        return value | {"function": _decode_arguments(value["function"])}
+    if isinstance(value.get("arguments"), str):
+        with suppress(RecordError):
+            return value | {"arguments": _decode_json(value["arguments"], dict, "")}
+    return value
+
+
+def _list_texts(value: Any) -> list[str]:
+    """Return the texts of a string, of messages or of content parts."""
+    if isinstance(value, dict):
+        return _list_texts(value.get("content", value.get("text")))
+    if isinstance(value, list):
+        return [text for item in value for text in _list_texts(item)]
+    return [value] if isinstance(value, str) else []
+
+
+def _decode_json(value: Any, kind: type, subject: str) -> Any:
+    """Data sets store nested values as JSON strings, so that Parquet needs no schema for them."""
+    try:
+        value = json.loads(value) if isinstance(value, str) else value
+    except ValueError as error:
+        raise RecordError(f"{subject} is a string, but not JSON: {error}") from None
+    if not isinstance(value, kind):
+        raise RecordError(f"{subject} is {type(value).__name__}, not {kind.__name__}")
+    return value
+
+
 def _parse_message(item: object, number: int) -> Message:
     if not isinstance(item, dict) or "role" not in item:
         found = f"the keys {list(item)}" if isinstance(item, dict) else type(item).__name__
@@ -68,27 +146,68 @@ def _parse_message(item: object, number: int) -> Message:
     message = {key: value for key, value in item.items() if value is not None}
     if item["role"] not in _ROLES:
         raise RecordError(f"message {number} has the role {item['role']!r}, not one of {_ROLES}")
-    if message.get("weight", 1) not in (0, 1):
+    if (weight := message.get("weight", 1)) not in (0, 1):
         raise RecordError(f"message {number} has the weight {message['weight']!r}, not 0 or 1")
+    for key in _FOREIGN_MASK_FIELDS if item["role"] == "assistant" and weight else ():
+        if message.get(key) == (key == "masked"):
+            raise RecordError(
+                f'message {number} has "{key}": {json.dumps(message[key])}, which would be '
+                'ignored; replace it with "weight": 0'
+            )
+    if calls := message.get("tool_calls"):
+        subject = f"'tool_calls' in message {number}"
+        calls = _decode_json(calls, list, subject)
+        message["tool_calls"] = [_parse_call(call, f"an item of {subject}") for call in calls]
+    if call := message.get("function_call"):
+        message["function_call"] = _parse_call(call, f"'function_call' in message {number}")
+    for key in CALL_FIELDS:
+        if not message.get(key, True):  # Some templates only test for the key.
+            del message[key]
+    if reasoning := [message[key] for key in REASONING_FIELDS if key in message]:
+        # As in transformers, templates find the reasoning under both usual names.
+        message.setdefault("thinking", reasoning[0])
+        message.setdefault("reasoning_content", reasoning[0])
     content = message.get("content")
     if isinstance(content, list):
-        if not all(isinstance(p, dict) and isinstance(p.get("text"), str) for p in content):
-            raise RecordError(f"the 'content' of message {number} has a part that is not text")
-        message["content"] = "".join(part["text"] for part in content)
-    elif not isinstance(content, str) and not (content is None and message.get("tool_calls")):
+        message["content"] = [_parse_part(part, number) for part in content]
+    elif not isinstance(content, str) and (
+        content is not None or message.keys().isdisjoint(CALL_FIELDS)
+    ):
         raise RecordError(f"the 'content' of message {number} is {content!r:.40}, not a string")
     return message
 
 
+def _parse_part(part: object, number: int) -> dict[str, str]:
+    if not (
+        isinstance(part, dict)
+        and isinstance(part.get("text"), str)
+        and (part.get("type") or "text") in _TEXT_PART_TYPES
+    ):
+        raise RecordError(f"the 'content' of message {number} has a part that is not text")
+    return {"type": "text", "text": part["text"]}
+
+
+def _parse_call(value: object, subject: str) -> dict[str, Any]:
+    call: dict[str, Any] = _decode_json(value, dict, subject)
+    if "function" in call:
+        return call | {"function": _parse_call(call["function"], subject)}
+    if not (isinstance(name := call.get("name"), str) and name.strip()):
+        raise RecordError(f"{subject} needs a 'name', but has the keys {list(call)}")
+    if not isinstance(arguments := call.get("arguments"), dict | str | None):
+        raise RecordError(f"the 'arguments' of {subject} are not an object or a JSON string")
+    return call | {"arguments": "{}"} if arguments == "" else call
+
+
 def _parse_variables(record: dict[str, Any]) -> dict[str, Any]:
+    if record.get("functions") and not record.get("tools"):
+        raise RecordError("templates do not receive the field 'functions'; convert it to 'tools'")
     variables: dict[str, Any] = {}
     for name, kind in (("chat_template_kwargs", dict), ("tools", list), ("documents", list)):
         if value := record.get(name):
-            try:
-                value = json.loads(value) if isinstance(value, str) else value
-            except ValueError as error:
-                raise RecordError(f"field {name!r} is a string, but not JSON: {error}") from None
-            if not isinstance(value, kind):
-                raise RecordError(f"field {name!r} is {type(value).__name__}, not {kind.__name__}")
+            value = _decode_json(value, kind, f"field {name!r}")
             variables |= value if isinstance(value, dict) else {name: value}
+    for name in ("tools", "documents"):
+        if items := variables.get(name):
+            items = _decode_json(items, list, f"field {name!r}")
+            variables[name] = [_decode_json(item, dict, f"an item of {name!r}") for item in items]
     return variables

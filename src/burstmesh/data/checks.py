@@ -32,6 +32,7 @@ from burstmesh.data.manifest import Manifest, Split, read_blocks
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
+from burstmesh.data.separators import needs_prepared_separators
 from burstmesh.data.stream import TokenStream
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
@@ -61,7 +62,7 @@ def check_sources(
         if split not in accepted_splits:
             for pattern, files in zip(split.patterns, pattern_matches, strict=True):
                 check_matches(pattern, files)
-            check_prepared_files(split.patterns, pattern_matches)
+            check_prepared_files(split.patterns, pattern_matches, needs_prepared_separators(run))
     identities = (get_file_identity(file) for file, _ in matches)
     _check_distinct(matches, identities, "is the same file as", accepted_splits)
     accepted_files = [file for file, split in matches if split in accepted_splits]

@@ -55,6 +55,12 @@ class Passage(NamedTuple):
     window_offset: int = 0
     answer_spans: Spans = ()
     """The parts of a rendered conversation that are trained on."""
+    end_token_spans: Spans = ()
+    """Of the token that ends each answer."""
+    is_text_pair: bool = False
+    """Whether `text` is the tokenizer's prefix, a prompt, its completion and an end token."""
+    location: str = ""
+    """Of the record of a conversation."""
 
     @property
     def ends_window(self) -> bool:

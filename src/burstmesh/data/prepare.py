@@ -20,8 +20,15 @@ import msgspec
 import numpy as np
 
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
+from burstmesh.data import prepare_batches
 from burstmesh.data.chat_encoder import ChatEncoder
-from burstmesh.data.chat_files import count_conversations, encode_chat_files, find_conversation_ends
+from burstmesh.data.chat_files import (
+    count_conversations,
+    count_stop_ids,
+    encode_chat_files,
+    find_conversation_ends,
+    list_inner_stop_ids,
+)
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
 from burstmesh.data.parallel import map_in_threads
@@ -39,6 +46,7 @@ from burstmesh.data.prepare_output import OutputDirectory, describe_modified_out
 from burstmesh.data.prepare_shares import PendingShares, Share, ShareStore
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
+    ChatFormat,
     InputGroup,
     Part,
     PrepareOptions,
@@ -48,6 +56,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
 )
 from burstmesh.data.progress import show_progress
+from burstmesh.data.text import get_file_format
 from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_default_separator
 from burstmesh.errors import InputError
 
@@ -115,26 +124,43 @@ class _PrepareJob:
             )
         eos_token = state.eos_token or eos_token
         settings = (eos_token, options.keep_special_tokens, options.allow_unknown)
-        self._create_encoder = cache(partial(PassageEncoder, tokenizer, *settings))
-        self._chat_encoder = None
+        # A share or a resumed command may read only a short remainder of a large input.
+        is_large = sum(file.size for file in output.files) >= prepare_batches.BATCH_CHARACTERS
+        min_characters = prepare_batches.BATCH_CHARACTERS * is_large
+        self._create_encoder = cache(
+            partial(PassageEncoder, tokenizer, *settings, min_batch_characters=min_characters)
+        )
+        self._tokenizer, self._chat_encoder, self._chat_format = tokenizer, None, None
         if options.format == "chat":
-            self._record_chat_format(ChatRenderer(options))
-            self._chat_encoder = ChatEncoder(tokenizer, eos_token, options.allow_unknown)
+            self._chat_format = ChatRenderer(options).describe_format()
+            self._record_chat_format(self._chat_format)
+            self._chat_encoder = ChatEncoder(
+                tokenizer, eos_token, options.allow_unknown, min_characters
+            )
         self._encoder = self._get_encoder(len(state.groups))
         state.eos_token, state.eos_id = self._encoder.eos_token, self._encoder.eos_id
         state.vocab_size = self._encoder.vocab_size
 
-    def _record_chat_format(self, renderer: ChatRenderer) -> None:
+    def _record_chat_format(self, chat_format: ChatFormat) -> None:
+        """Store `chat_format` with the stop tokens of the parts, if those were rendered with it."""
         state = self._state
-        if state.parts and state.chat_format != renderer.describe_format():
-            raise self._output.describe_conflict("another chat template")
-        state.chat_format = renderer.describe_format()
-        if renderer.template and not renderer.turn_end_token:
-            print(
-                "warning: the chat template ends an answer with no special token of the tokenizer, "
-                "so the model will not learn to stop",
-                file=sys.stderr,
-            )
+        if state.parts and (saved := state.chat_format):
+            # Version 4 had no tool template. Its parts are compared with their files.
+            has_tool_template = len(state.parts) > state.version_4_part_count
+            if (
+                saved.template != chat_format.template
+                or (has_tool_template and saved.tool_template != chat_format.tool_template)
+                or not saved.token_variables.items() <= chat_format.token_variables.items()
+                or chat_format.stop_tokens[0] not in saved.stop_tokens
+            ):
+                raise self._output.describe_conflict("another chat template")
+        counts = sum((Counter(part.stop_id_counts) for part in state.parts), Counter[int]())
+        inner_ids = {index for part in state.parts for index in part.inner_stop_ids}
+        ids = sorted(counts.keys() - inner_ids, key=lambda index: (-counts[index], index))
+        tokens = [*map(self._tokenizer.id_to_token, ids), *chat_format.stop_tokens]
+        state.chat_format = msgspec.structs.replace(
+            chat_format, stop_ids=ids, stop_tokens=list(dict.fromkeys(filter(None, tokens)))
+        )
 
     def _get_encoder(self, group_index: int) -> PassageEncoder:
         is_legacy = group_index < self._state.legacy_group_count
@@ -153,12 +179,13 @@ class _PrepareJob:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
             batches = reader.read_batches(self._output.new_files)
             for index in range(state.count_finished_parts(), len(state.parts)):
-                self._verify_part(index, batches, self._encoder)
+                self._verify_part(index, batches, len(state.groups))
+            self._update_version_4_part_count()
             if state.is_complete and not state.groups and next(batches, None):
                 raise self._output.describe_conflict("other input text")
             state.is_complete = False
             texts = encode_batches(self._encoder, batches)
-            for part, contents in self._build_parts(len(state.parts), texts):
+            for part, contents in self._build_parts(len(state.parts), len(state.groups), texts):
                 self._output.create_state()
                 self._output.write_files(contents)
                 state.parts.append(part)
@@ -178,9 +205,10 @@ class _PrepareJob:
             listed = [list(map(identify_input, files)) for files in self._output.finished_files]
             is_unchanged = state.is_complete and listed == [group.inputs for group in state.groups]
             return state if is_unchanged and share.number > 1 else self.run()
-        if share.number == 1:
+        # Any job may assemble the corpus, and record the stop ids of earlier chats.
+        if share.number == 1 or (self._chat_encoder and state.version_4_part_count):
             self._verify_finished_groups()
-        chat_format = msgspec.json.encode(state.chat_format) if state.chat_format else b""
+        chat_format = msgspec.json.encode(self._chat_format) if self._chat_format else b""
         store = ShareStore(
             self._output.get_shares_directory(group_index),
             self._output.new_files,
@@ -211,11 +239,14 @@ class _PrepareJob:
 
     def _assemble_shares(self, store: ShareStore) -> PrepareState:
         """Several jobs may do this at once, so it saves only the first and the last state."""
-        parts = self._state.parts
-        del parts[self._state.count_finished_parts() :]
+        state, parts = self._state, self._state.parts
+        del parts[state.count_finished_parts() :]
+        self._update_version_4_part_count()
         sample_hashes = self._hash_new_inputs()
         texts, skipped_record_count = store.read_shares()
-        for part, contents in self._build_parts(len(parts), regroup_texts(texts)):
+        for part, contents in self._build_parts(
+            len(parts), len(state.groups), regroup_texts(texts)
+        ):
             self._output.create_state()
             self._output.write_files(contents)
             parts.append(part)
@@ -235,6 +266,8 @@ class _PrepareJob:
         self._output.check_outputs()
         state.groups.append(InputGroup(inputs, part_count, skipped_record_count, sample_hashes))
         state.is_complete = True
+        if self._chat_format:
+            self._record_chat_format(self._chat_format)
         self._output.save_state()
         self._output.write_file_lists()
         self._output.remove_shares()
@@ -247,31 +280,53 @@ class _PrepareJob:
             for group_index, group in enumerate(self._state.groups):
                 batches = reader.read_batches(self._output.finished_files[group_index])
                 for index in range(start, start + group.part_count):
-                    self._verify_part(index, batches, self._get_encoder(group_index))
+                    self._verify_part(index, batches, group_index)
                 start += group.part_count
                 if next(batches, None):
                     raise self._output.describe_conflict("other input text")
 
-    def _verify_part(self, index: int, batches: Iterator[Batch], encoder: PassageEncoder) -> None:
-        """Compare a recorded part with its text and its files, and write those that are missing."""
-        part = self._state.parts[index]
+    def _verify_part(self, index: int, batches: Iterator[Batch], group_index: int) -> None:
+        """Compare a recorded part with its text and its files, and write those that are missing.
+
+        Version 4's chats and unfinished text must also have the files that this version gives.
+        """
+        state, part = self._state, self._state.parts[index]
+        is_outdated = index < state.version_4_part_count and not self._has_earlier_split(
+            index, group_index
+        )
         batches = islice(batches, part.batch_count)
         paths = [self._output.path / name for name in part.file_hashes]
         for path in filter(Path.exists, paths):
             if hash_to_hex(path.read_bytes()) != part.file_hashes[path.name]:
                 raise describe_modified_output(path)
-        if all(map(Path.exists, paths)):
+        if all(map(Path.exists, paths)) and not is_outdated:
             batch_hashes = (hash_batch(batch, part.text_hash_version) for batch in batches)
             if hash_to_hex(b"".join(batch_hashes)) != part.text_hash:
                 raise self._output.describe_conflict("other input text")
             return
-        built_parts = list(self._build_parts(index, encode_batches(encoder, batches)))
+        texts = encode_batches(self._get_encoder(group_index), batches)
+        built_parts = list(self._build_parts(index, group_index, texts))
         if [built_part.file_hashes for built_part, _ in built_parts] != [part.file_hashes]:
-            raise self._output.describe_conflict("other input text")
+            cause = ", or by an earlier release that gave it other tokens or targets" * is_outdated
+            raise self._output.describe_conflict(f"other input text{cause}")
         self._output.write_files(built_parts[0][1])
+        if is_outdated:
+            state.parts[index] = built_parts[0][0]
+
+    def _update_version_4_part_count(self) -> None:
+        """After their verification, only finished text may differ from what this version gives."""
+        state = self._state
+        limit = 0 if self._chat_encoder else state.count_finished_parts()
+        state.version_4_part_count = min(state.version_4_part_count, limit)
+
+    def _has_earlier_split(self, index: int, group_index: int) -> bool:
+        """Return whether part `index` keeps the held-out split of versions up to 4."""
+        state = self._state
+        is_finished = index < min(state.version_4_part_count, state.count_finished_parts())
+        return not self._chat_encoder and (is_finished or group_index < state.legacy_group_count)
 
     def _build_parts(
-        self, index: int, batches: Iterable[EncodedText]
+        self, index: int, group_index: int, batches: Iterable[EncodedText]
     ) -> Iterator[tuple[Part, dict[str, bytes]]]:
         """Yield the parts from `index` on, each with the contents of its files by name."""
         split_batches, token_count = [], 0
@@ -280,10 +335,10 @@ class _PrepareJob:
             split_batches.append((batch, split))
             token_count += split
             if token_count >= PART_TOKENS:
-                yield self._build_part(index, split_batches)
+                yield self._build_part(index, group_index, split_batches)
                 index, split_batches, token_count = index + 1, [], 0
         if split_batches:
-            yield self._build_part(index, split_batches)
+            yield self._build_part(index, group_index, split_batches)
 
     def _find_split(self, tokens: Tokens) -> int:
         """Return the index at which a batch's held-out tail starts.
@@ -299,11 +354,34 @@ class _PrepareJob:
             distances = distances[np.abs(distances) <= held_out_count // 2]
         return target + int(min(distances, key=abs, default=0))
 
+    def _add_separators(self, head: Tokens, tail: Tokens) -> tuple[Tokens, Tokens]:
+        """End the pieces of a divided document, where another one may follow them in their file."""
+        separator = np.array([self._encoder.eos_id], head.dtype)
+        if len(head) and head[-1] != separator and separator in tail:
+            head = np.append(head, separator)
+        if len(tail) and tail[-1] != separator:
+            tail = np.append(tail, separator)
+        return head, tail
+
+    def _count_inner_separators(self, batch: EncodedText, group_index: int) -> int:
+        """In a plain text file, a separator that is kept is meant to divide the documents."""
+        files = [*self._output.finished_files, self._output.new_files][group_index]
+        if self._chat_encoder or not self._options.keep_special_tokens:
+            return 0
+        if all(get_file_format(file, self._options.format) == "text" for file in files):
+            return 0
+        stops = np.cumsum(batch.passages["token_count"], dtype=np.int64)
+        indices = np.flatnonzero(batch.tokens == self._encoder.eos_id)
+        # One may also begin a record, or precede its final line end and the appended separator.
+        return len(np.setdiff1d(indices, [0, *stops, *(stops - 1), *(stops - 2), *(stops - 3)]))
+
     def _build_part(
-        self, index: int, split_batches: list[tuple[EncodedText, int]]
+        self, index: int, group_index: int, split_batches: list[tuple[EncodedText, int]]
     ) -> tuple[Part, dict[str, bytes]]:
-        training = np.concatenate([batch.tokens[:split] for batch, split in split_batches])
-        held_out = np.concatenate([batch.tokens[split:] for batch, split in split_batches])
+        pieces = [(batch.tokens[:split], batch.tokens[split:]) for batch, split in split_batches]
+        if not (self._chat_encoder or self._has_earlier_split(index, group_index)):
+            pieces = [self._add_separators(head, tail) for head, tail in pieces]
+        training, held_out = map(np.concatenate, zip(*pieces, strict=True))
         contents: dict[str, bytes] = {}
         conversation_counts = Counter[int]()
         for split, tokens in (("train", training), ("held-out", held_out)):
@@ -315,6 +393,7 @@ class _PrepareJob:
                 np.save(stream := io.BytesIO(), tokens)
                 contents[name] = stream.getvalue()
         batches = [batch for batch, _ in split_batches]
+        chats = np.concatenate([training, held_out]) if self._chat_encoder else None
         part = Part(
             batch_count=len(batches),
             text_hash=hash_to_hex(b"".join(batch.compute_hash() for batch in batches)),
@@ -324,5 +403,10 @@ class _PrepareJob:
             spelled_token_count=sum(int(b.passages["spelled_token_count"].sum()) for b in batches),
             text_hash_version=2,
             conversation_counts=dict(conversation_counts),
+            stop_id_counts={} if chats is None else count_stop_ids(chats),
+            inner_stop_ids=[] if chats is None else list_inner_stop_ids(chats),
+            inner_separator_count=sum(
+                self._count_inner_separators(b, group_index) for b in batches
+            ),
         )
         return part, contents

@@ -136,8 +136,21 @@ def encode_batches(encoder: PassageEncoder, batches: Iterable[Batch]) -> Iterato
 
     # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
     # Its native code must not be running when the interpreter exits.
-    texts = map_in_threads(encode_batch, _align_to_windows(batches), 4, is_daemon=False)
-    return regroup_texts(texts)
+    batches = _merge_short_batches(_align_to_windows(batches))
+    return regroup_texts(map_in_threads(encode_batch, batches, 4, is_daemon=False))
+
+
+def _merge_short_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
+    """The limit on unknown characters is a fraction of a batch, so a remainder gets no own one."""
+    previous: Batch = []
+    for batch in batches:
+        character_counts = (sum(len(item.text) for item in items) for items in (previous, batch))
+        if min(character_counts) >= BATCH_CHARACTERS:
+            yield previous
+            previous = []
+        previous += batch
+    if previous:
+        yield previous
 
 
 def _align_to_windows(batches: Iterable[Batch]) -> Iterator[Batch]:

@@ -19,8 +19,13 @@ from burstmesh.errors import InputError
 _REMEDY = "run its prepare command again, or copy the finished directory again"
 
 
-def check_prepared_files(patterns: Sequence[str], pattern_matches: Sequence[list[File]]) -> None:
-    """Refuse patterns that would match other files in a complete copy of a prepared directory."""
+def check_prepared_files(
+    patterns: Sequence[str], pattern_matches: Sequence[list[File]], masks_records: bool
+) -> None:
+    """Refuse patterns that would match other files in a complete copy of a prepared directory.
+
+    With `masks_records`, also refuse records that document masking would divide.
+    """
     files: dict[str, dict[str, File]] = defaultdict(dict)
     name_patterns: dict[str, set[str]] = defaultdict(set)
     for pattern, matches in zip(patterns, pattern_matches, strict=True):
@@ -31,10 +36,12 @@ def check_prepared_files(patterns: Sequence[str], pattern_matches: Sequence[list
                 if glob.has_magic(name_pattern) or pattern.endswith(FILE_LIST_SUFFIX):
                     name_patterns[directory].add(name_pattern)
     for directory, directory_files in files.items():
-        _check_directory(directory, directory_files, name_patterns[directory])
+        _check_directory(directory, directory_files, name_patterns[directory], masks_records)
 
 
-def _check_directory(directory: str, files: dict[str, File], name_patterns: set[str]) -> None:
+def _check_directory(
+    directory: str, files: dict[str, File], name_patterns: set[str], masks_records: bool
+) -> None:
     def is_missing(name: str) -> bool:
         return name not in files and any(fnmatchcase(name, item) for item in name_patterns)
 
@@ -45,6 +52,14 @@ def _check_directory(directory: str, files: dict[str, File], name_patterns: set[
             raise InputError(f"burstmesh prepare has not finished {directory}; {_REMEDY}")
         return
     state = read_prepare_state(state_file)
+    parts = [part for part in state.parts if not files.keys().isdisjoint(part.file_hashes)]
+    if masks_records and (count := sum(part.inner_separator_count for part in parts)):
+        raise InputError(
+            f"data.document_masking: the records in {directory} contain their separator "
+            f"{state.eos_token!r} {count:,} times, so an answer could not attend to its question; "
+            "prepare chats with --format chat or with another --eos-token, or set "
+            f"data.separator_token_id = {state.eos_id} to divide the records there"
+        )
     for list_name, names in state.build_file_lists().items():
         # A copy of the list may be truncated.
         if list_name in name_patterns and file.find_sibling(list_name, file.name):

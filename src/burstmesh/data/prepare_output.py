@@ -152,6 +152,8 @@ class OutputDirectory:
         if saved.version == 1:
             return PrepareState(options=self._options, legacy_group_count=1)
         saved.legacy_group_count = count_legacy_groups(saved, self.path)
+        if saved.version == 4:
+            saved.version_4_part_count = len(saved.parts)
         saved.version = STATE_VERSION
         return saved
 

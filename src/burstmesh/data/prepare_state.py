@@ -18,7 +18,7 @@ from burstmesh.data.tokenizer import parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
-STATE_VERSION = 4
+STATE_VERSION = 5
 TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
 _LEGACY_SHARE_NAME = re.compile(r"[0-9a-f]{32}")
 _INPUT_SAMPLE_BYTES = 2**14
@@ -45,9 +45,16 @@ class ChatFormat(msgspec.Struct, frozen=True):
 
     template: str | None
     token_variables: dict[str, str]
-    """The special tokens that `template` names by their role, such as bos_token."""
+    """The special tokens that the templates name by their role, such as bos_token."""
     stop_tokens: list[str]
-    """The tokens that end an answer."""
+    """The tokens of `stop_ids`, and the eos_token. Version 4 has the token of a trial answer."""
+    tool_template: str | None = None
+    """If there is one, it renders the records that have tools instead of `template`."""
+    stop_ids: list[int] = []
+    """The ids that end the answers of the finished groups, most frequent first.
+
+    It omits `Part.inner_stop_ids`, at which a model would stop before the end of its answer.
+    """
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -63,6 +70,12 @@ class Part(msgspec.Struct, frozen=True):
     text_hash_version: int = 1
     conversation_counts: dict[int, int] = {}
     """By the smallest power of two that, as a context length, holds the conversation."""
+    stop_id_counts: dict[int, int] = {}
+    """The number of answers that each id ends."""
+    inner_stop_ids: list[int] = []
+    """Those that also are targets within an answer, and end no conversation's last answer."""
+    inner_separator_count: int = 0
+    """How often a record that keeps its special tokens has the separator between two texts."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):
@@ -80,7 +93,7 @@ class PrepareState(msgspec.Struct, kw_only=True):
     """The content of prepare.json.
 
     Version 1 has no hashes, no parts and no separator. Version 2 has no groups. Up to version 3,
-    all groups have the legacy rules.
+    all groups have the legacy rules. Up to version 4, chats are unchecked and have no stop ids.
     """
 
     version: int = STATE_VERSION
@@ -89,6 +102,8 @@ class PrepareState(msgspec.Struct, kw_only=True):
     """Whether the patterns of the inputs are expanded as by the releases without this field."""
     legacy_group_count: int = 0
     """The number of groups that earlier releases began. They keep those releases' tokens."""
+    version_4_part_count: int = 0
+    """The number of parts that version 4 wrote. Its held-out split added no separators."""
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None

@@ -248,7 +248,8 @@ def _parse_chat(
     render_chat: Callable[[dict[str, Any]], Passage | None], location: str, record: dict[str, Any]
 ) -> _Document:
     try:
-        return render_chat(record) or iter([])
+        passage = render_chat(record)
+        return passage._replace(location=location) if passage else iter([])
     except (RecordError, RecursionError) as error:
         return _MalformedRecord(f"{location}: {error}")
 

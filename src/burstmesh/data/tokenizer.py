@@ -40,7 +40,7 @@ from burstmesh.errors import InputError
 
 _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
 _TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
-_TOKEN_ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
+TOKEN_ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
 _ADDED_TOKENS_FILE_NAME = "added_tokens.json"
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
@@ -114,7 +114,7 @@ def _read_optional_json(source: str, file_name: str) -> dict[str, Any]:
 def _list_named_tokens(config: dict[str, Any]) -> list[dict[str, Any]]:
     """Return the special tokens that `config` names by their role, or in a list."""
     # A model may have roles of its own, such as image_token.
-    keys = dict.fromkeys([*(f"{role}_token" for role in _TOKEN_ROLES), *config])
+    keys = dict.fromkeys([*(f"{role}_token" for role in TOKEN_ROLES), *config])
     tokens = [
         config[key]
         for key in keys
@@ -199,6 +199,12 @@ def select_separator(tokenizer: Tokenizer, eos_token: str | None, is_legacy: boo
     raise InputError(f"the tokenizer has none of {candidates}; set --eos-token")
 
 
+def list_prefix_tokens(tokenizer: Tokenizer, text: str) -> list[str]:
+    """Return the special tokens that `tokenizer` puts before `text`, which it can encode."""
+    encoding = tokenizer.encode(text)
+    return list(encoding.tokens[: [*encoding.special_tokens_mask, 0].index(0)])
+
+
 def describe_tokenizer_difference(
     first: Tokenizer, second: Tokenizer, is_legacy: bool = False
 ) -> str | None:
@@ -256,6 +262,7 @@ class PassageEncoder:
         keeps_special_tokens: bool = False,
         allows_unknown: bool = False,
         is_legacy: bool = False,
+        min_batch_characters: int = 0,
     ) -> None:
         self._tokenizer = Tokenizer.from_str(tokenizer.to_str())
         vocabulary = tokenizer.get_vocab()
@@ -276,8 +283,9 @@ class PassageEncoder:
             first, second, joined = encode_texts(self._tokenizer, ["a", "b", "a b"])
             self._implied_prefix = " " if first.ids + second.ids == joined.ids else ""
         self._is_divisible = is_divisible_between_words(self._tokenizer)
-        is_checked = not (allows_unknown or is_legacy)
-        self._coverage = CoverageCheck(self._tokenizer, self.vocab_size) if is_checked else None
+        self._coverage = None
+        if not (allows_unknown or is_legacy):
+            self._coverage = CoverageCheck(self._tokenizer, self.vocab_size, min_batch_characters)
 
     def encode_passages(
         self, passages: Sequence[Passage]

@@ -21,12 +21,14 @@ class CoverageCheck:
     """Refuses every character that a BPE model omits because it has no unknown token.
 
     A loss that the tokenizer declares, by an unknown token or by a rule that removes letters or
-    digits, is refused above `_MAX_UNKNOWN_FRACTION` of a batch.
+    digits, is refused above `_MAX_UNKNOWN_FRACTION` of a batch. A shorter batch than
+    `min_batch_characters` is the remainder of a larger input, and may lose as much as that many.
     """
 
-    def __init__(self, tokenizer: Tokenizer, unused_id: int) -> None:
+    def __init__(self, tokenizer: Tokenizer, unused_id: int, min_batch_characters: int) -> None:
         """Modify `tokenizer`, so that it gives `unused_id` where it would omit a character."""
         self._tokenizer, self._sentinel_id, self._has_warned = tokenizer, unused_id, False
+        self._min_batch_characters = min_batch_characters
         self._unknown_id = None if _encodes_every_byte(tokenizer) else self._require_unknown_token()
         self._may_remove = tokenizer.normalizer is not None or "Removed" in str(
             list_pre_tokenizers(tokenizer)
@@ -61,7 +63,8 @@ class CoverageCheck:
             f"the tokenizer cannot encode {lost_counts.total():,} of {character_count:,} "
             f"consecutive characters, such as {', '.join(examples) or 'a space'}"
         )
-        if is_omitted or lost_counts.total() > _MAX_UNKNOWN_FRACTION * character_count:
+        limit = _MAX_UNKNOWN_FRACTION * max(character_count, self._min_batch_characters)
+        if is_omitted or lost_counts.total() > limit:
             raise InputError(
                 f"{description}; use a tokenizer that has them, or set --allow-unknown to lose them"
             )

@@ -1,0 +1,235 @@
+"""`prepare --format chat` keeps every field of a record in its place, or refuses the record."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import transformers
+from tokenizers import AddedToken, Tokenizer, models, normalizers
+
+from burstmesh.data.prepare_state import parse_prepare_state
+from burstmesh.errors import InputError
+from tests.data.test_chats import (
+    ANSWER,
+    QUESTION,
+    open_chats,
+    prepare_records,
+    tokenizer,  # noqa: F401
+)
+from tests.support.runs import run_cli
+
+PROMPT = "{% if add_generation_prompt %}<|start|>assistant\n{% endif %}"
+TOOLS = [{"type": "function", "function": {"name": "get_tide", "description": "Up to <|end|>"}}]
+ARGUMENTS = {"harbor": "Brest", "days": 2}
+PARTS = [{"type": "text", "text": text} for text in ("Which", "quay?")]
+
+
+def build_template(body="{{ m.content }}", ending="<|end|>", preamble=""):
+    turn = f"<|start|>{{{{ m.role + '\\n' }}}}{body}{ending}"
+    return f"{preamble}{{% for m in messages %}}{turn}{{% endfor %}}{PROMPT}"
+
+
+def build_call_template(arguments, **options):
+    calls = "{% for c in m.tool_calls %}{{ c.function.name }}" + arguments + "{% endfor %}"
+    return build_template("{{ m.content }}" + calls, **options)
+
+
+def create_call(arguments, content=None):
+    calls = [{"type": "function", "function": {"name": "get_tide", "arguments": arguments}}]
+    return {"role": "assistant", "content": content, "tool_calls": calls}
+
+
+def prepare_texts(record, template=None, **options):
+    """Return the text of the conversation, and that of its targets."""
+    ((ids, mask),) = prepare_records([record], template, **options)
+    decoder = Tokenizer.from_file("chats/tokenizer.json")
+    return [decoder.decode(items, False) for items in (ids, np.compress(mask, ids).tolist())]
+
+
+def read_chat_format():
+    return parse_prepare_state(Path("chats/prepare.json").read_bytes(), "").chat_format
+
+
+def edit_config(**changes):
+    path = Path("source/tokenizer_config.json")
+    config = json.loads(path.read_text()) | changes
+    path.write_text(json.dumps({key: value for key, value in config.items() if value != ...}))
+
+
+JSON_CALLS = build_call_template("{{ c.function.arguments | tojson }}")
+REASONING = ANSWER | {"content": "<think>Hm.</think>This one."}
+LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
+
+
+@pytest.mark.parametrize(
+    ("record", "template", "cause"),
+    [
+        ({"tools": TOOLS}, None, "omits the definition of 'get_tide' in 'tools'"),
+        ({"functions": TOOLS}, None, "convert it to 'tools'"),
+        ({"documents": [{"title": "A", "text": "B"}]}, None, "omits a text in 'documents'"),
+        ({"prompt": [QUESTION], "messages": [ANSWER]}, None, "lack .* the field 'prompt'"),
+        ({"system": "A", "messages": [QUESTION | {"role": "system"}, ANSWER]}, None, "'system'"),
+        ({"messages": None, "system": "A", "prompt": "B", "completion": "C"}, None, "no place"),
+        ({"messages": [QUESTION, ANSWER | {"train": False}]}, None, '"weight": 0'),
+        ({"messages": [QUESTION, ANSWER | {"thinking": "Hm."}]}, None, "omits the reasoning"),
+        ({"messages": [QUESTION, REASONING]}, LAST_PIECE, "omits message 2"),
+        ({"messages": [QUESTION, REASONING] * 2}, LAST_PIECE, 'omits message 2.*"weight": 0'),
+        ({}, build_template("{{ m.content[:5] }}"), "omits or rewrites"),
+        ({}, build_template("{{ m.content | replace('quay', '') }}"), "omits message 1"),
+        ({"messages": [QUESTION | {"content": PARTS}, ANSWER]}, build_template(), "join its parts"),
+        (
+            {"messages": [QUESTION, ANSWER | {"content": [{"type": "reasoning", "text": "Hm."}]}]},
+            None,
+            "part that is not text",
+        ),
+        ({"messages": [QUESTION, create_call("{")]}, JSON_CALLS, "quotes"),
+        ({"messages": [QUESTION, ANSWER | {"tool_calls": [{}]}]}, JSON_CALLS, "needs a 'name'"),
+        (
+            {"messages": [QUESTION, create_call(ARGUMENTS)]},
+            build_call_template("{{ c.function.arguments.harbor }}"),
+            "omits a part of 'tool_calls'",
+        ),
+        (
+            {"messages": [QUESTION, create_call(ARGUMENTS, "I get the tide:")]},
+            build_template("{{ m.tool_calls | tojson if m.tool_calls else m.content }}"),
+            "omits message 2",
+        ),
+        ({}, build_template(ending="\n"), "would not learn to stop"),
+        (
+            {"messages": [QUESTION, ANSWER] * 2},
+            build_template(ending="{{ eos_token if loop.last }}"),
+            "message 2 .* would not learn to stop",
+        ),
+        (
+            {},
+            "{% generation %}" + build_template() + "{% endgeneration %}",
+            "puts other text of the record into it",
+        ),
+    ],
+)
+def test_lost_or_misplaced_text_is_refused(record, template, cause):
+    with pytest.raises(InputError, match=f"a.jsonl, line 1: .*{cause}"):
+        prepare_records([{"messages": [QUESTION, ANSWER]} | record], template)
+
+
+@pytest.mark.parametrize("is_string", [False, True])
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        ("{{ c.function.arguments | tojson }}", json.dumps(ARGUMENTS)),
+        ("{{ '' + c.function.arguments }}", json.dumps(ARGUMENTS)),
+        ("{{ c.function.arguments }}", json.dumps(ARGUMENTS)),
+        (
+            "{% set a = c.function.arguments %}{% if a is string %}{{ a }}{% else %}"
+            "{% for key in a %} {{ key }}={{ a[key] }}{% endfor %}{% endif %}",
+            " harbor=Brest days=2",
+        ),
+    ],
+)
+def test_json_strings_get_the_form_that_the_template_needs(arguments, expected, is_string):
+    call = create_call(json.dumps(ARGUMENTS))
+    call["tool_calls"] = json.dumps(call["tool_calls"]) if is_string else call["tool_calls"]
+    template = build_call_template(arguments).replace("m.content", "'' + m.content")
+    _, targets = prepare_texts({"messages": [QUESTION, call]}, template)
+    assert targets == f"get_tide{expected}<|end|>"
+
+
+def test_template_joins_the_parts_of_a_content():
+    body = "{{ m.content if m.content is string else m.content | join('--', 'text') }}"
+    record = {"messages": [QUESTION | {"content": PARTS}, ANSWER]}
+    assert "Which--quay?" in prepare_texts(record, build_template(body))[0]
+
+
+def test_context_may_lose_its_reasoning():
+    record = {"prompt": [QUESTION, REASONING, QUESTION], "completion": [ANSWER]}
+    assert prepare_texts(record, LAST_PIECE)[1] == "This one.<|end|>"
+
+
+def test_repeated_prompt_is_accepted():
+    record = {"prompt": QUESTION["content"], "chosen": [QUESTION, ANSWER]}
+    assert prepare_texts(record, field="chosen")[1] == "This one.<|end|>"
+
+
+@pytest.mark.parametrize("expression", ["tools", "tools | tojson(ensure_ascii=true)"])
+def test_escaped_definition_has_no_mark(tokenizer, expression):  # noqa: F811
+    template, chat = build_template(preamble=f"{{{{ {expression} }}}}"), [QUESTION, ANSWER]
+    expected = tokenizer.apply_chat_template(chat, TOOLS, chat_template=template, tokenize=False)
+    assert prepare_texts({"messages": chat, "tools": TOOLS}, template)[0] == expected
+
+
+def test_named_templates_and_stop_ids_are_used_and_recorded(tokenizer):  # noqa: F811
+    ending = "{{ eos_token if m.tool_calls else '<|end|>' }}"
+    tool_template = build_call_template(
+        "{{ c.function.arguments }}", ending=ending, preamble="{{ tools[0].function.name }}"
+    )
+    tokenizer.chat_template = {"default": build_template(), "tool_use": tool_template}
+    tokenizer.save_pretrained("source")
+    records = [{"messages": [QUESTION, ANSWER], "tools": None}] * 2
+    records.append({"messages": [QUESTION, create_call(ARGUMENTS)], "tools": TOOLS})
+    assert [ids for ids, _ in prepare_records(records)] == [
+        tokenizer.apply_chat_template(item["messages"], item["tools"])["input_ids"]
+        for item in records
+    ]
+    chat_format = read_chat_format()
+    assert (chat_format.template, chat_format.tool_template) == (build_template(), tool_template)
+    assert chat_format.stop_tokens == ["<|end|>", "<|endoftext|>"]
+    assert chat_format.stop_ids == tokenizer.convert_tokens_to_ids(chat_format.stop_tokens)
+
+
+def test_token_that_also_ends_the_reasoning_is_no_stop_token():
+    body = "{{ m.thinking ~ '<|end|>' if m.thinking }}{{ m.content }}"
+    ending = "{{ eos_token if loop.last and m.role == 'assistant' else '<|end|>' }}"
+    record = {"messages": [QUESTION, ANSWER, QUESTION, ANSWER | {"reasoning_content": "Hm."}]}
+    _, targets = prepare_texts(record, build_template(body, ending))
+    assert targets == "This one.<|end|>Hm.<|end|>This one.<|endoftext|>"
+    assert read_chat_format().stop_tokens == ["<|endoftext|>"]
+
+
+def test_token_that_only_a_class_defines_is_refused():
+    edit_config(tokenizer_class="GPT2Tokenizer", bos_token=...)
+    with pytest.raises(InputError, match=r"uses bos_token, which no tokenizer_config\.json names"):
+        prepare_records([{"messages": [QUESTION, ANSWER]}])
+    edit_config(bos_token=None)
+    assert prepare_texts({"messages": [QUESTION, ANSWER]})[0].startswith("<|start|>")
+
+
+def test_text_pair_has_the_ids_of_its_text_alone():
+    vocabulary = {t: i for i, t in enumerate(["<unk>", "<s>", "</s>", "▁", "H", "i", "▁H"])}
+    llama = transformers.LlamaTokenizer(vocab=vocabulary, merges=[("▁", "H")], add_bos_token=True)
+    llama.save_pretrained("llama")
+    ((ids, mask),) = prepare_records([{"prompt": "Hi", "completion": " H"}], tokenizer="./llama")
+    assert ids == [*llama("Hi H")["input_ids"], llama.eos_token_id] == [1, 6, 5, 6, 2]
+    assert mask == [0, 0, 0, 1, 1]
+
+
+def test_normalized_end_token_gets_its_id_or_is_refused():
+    backend = Tokenizer(models.BPE({chr(code): code - 10 for code in range(10, 127)}, []))
+    backend.normalizer = normalizers.Prepend("_")
+    backend.add_special_tokens([AddedToken("</s>", special=True, normalized=True)])
+    backend.save("llama.json")
+    records, template = [{"prompt": "A", "completion": "B"}], build_template(ending="</s>")
+    ((ids, _),) = prepare_records(records, tokenizer="llama.json")
+    assert ids == [*backend.encode("AB").ids, backend.token_to_id("</s>")]
+    with pytest.raises(InputError, match=r"line 1: the tokenizer does not give .*'</s>' its id"):
+        prepare_records(records, template, output="other", tokenizer="llama.json")
+
+
+@pytest.mark.parametrize(
+    ("name", "end_token", "is_refused"),
+    [
+        ("a.jsonl", "<|endoftext|>", True),
+        ("a.jsonl", "<|end|>", False),
+        ("a.txt", "<|endoftext|>", False),
+    ],
+)
+def test_document_masking_does_not_divide_rendered_chats(name, end_token, is_refused):
+    text = f"<|endoftext|>Which quay?{end_token}This one.{end_token}\n"
+    Path(name).write_text((text if name == "a.txt" else json.dumps({"text": text}) + "\n") * 20)
+    options = ("--tokenizer", "./source", "--keep-special-tokens", "--held-out-fraction", 0)
+    run_cli("prepare", name, *options, "--output", "chats")
+    if is_refused:
+        with pytest.raises(InputError, match=r"contain their separator .* 20 times.*--format chat"):
+            open_chats(document_masking=True)
+    options = {"separator_token_id": 0} if is_refused else {}
+    assert open_chats(document_masking=True, **options)[1].streams[0].sequence_count
