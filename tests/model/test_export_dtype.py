@@ -28,3 +28,12 @@ def test_bfloat16_export_is_the_rounded_float32_export(tmp_path, model):
         loaded = AutoModelForCausalLM.from_pretrained(tmp_path / "bfloat16", dtype="auto")
         assert loaded.dtype == torch.bfloat16
         run_cli("export", tmp_path / "run", *options[:3], "int8", expected_status=2)
+
+
+def test_weights_that_are_not_finite_are_refused(tmp_path):
+    overflow = {"from_step": 2, "optimizer": {"learning_rate": 1e29, "weight_decay": 1e29}}
+    path, directory = write_run(tmp_path, steps=2, amendments=[overflow]), tmp_path / "run"
+    run_cli("reference", path, "--dir", directory, "--processes", 1)
+    result = run_cli("export", directory, "--output", tmp_path / "model", expected_status=2)
+    assert "is not finite after step 2; export an earlier kept step" in result.stderr
+    assert not (tmp_path / "model").exists()

@@ -4,6 +4,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from burstmesh.config.amendments import list_added_streams, relocate_streams, select_effective
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import is_peer_directory
@@ -23,10 +25,11 @@ from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.model.huggingface.directory import write_export
 from burstmesh.model.huggingface.provenance import check_stored_function, read_provenance
 from burstmesh.model.stage import Floats
+from burstmesh.model.tensors import view_segment
 from burstmesh.storage.reader import StoredRun
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.store import RestoredState
-from burstmesh.training.state import hash_arrays
+from burstmesh.training.state import TrainingState, hash_arrays
 
 
 class ExportResult(NamedTuple):
@@ -57,6 +60,7 @@ def export_stored_run(
         restored = stored.restore_kept_state(step)
         state, weights = restored.state, restored.state.weights
         weights_hash = _hash_committed_weights(stored, restored)
+        _check_weights_are_finite(path, state)
         state.release_arrays()
         if step is None:
             _check_state_is_fetched(stored, state.step)
@@ -96,6 +100,16 @@ def _check_weights(weights: Floats, expected_hash: str) -> None:
     check_spill_files()
     if hash_arrays([weights]).hex() != expected_hash:
         raise MiscomputationError("the weights have changed in memory during the export")
+
+
+def _check_weights_are_finite(path: Path, state: TrainingState) -> None:
+    for chunk in state.layout.chunks:
+        for segment in chunk.segments:
+            if not np.isfinite(view_segment(state.get_arrays(chunk)[0], segment)).all():
+                raise InputError(
+                    f"{path}: {segment.tensor.name} is not finite after step {state.step}; "
+                    "export an earlier kept step with --step"
+                )
 
 
 def _check_state_is_fetched(stored: StoredRun, restored_step: int) -> None:
