@@ -20,6 +20,7 @@ from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.lease import check_lease, hold_lease
+from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.durable_files import copy_directory_permissions
 from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
@@ -129,6 +130,7 @@ def open_run(
     identity = RunIdentity(
         _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step
     )
+    warn_of_numerics_defects(run)
 
     def open_store() -> OpenRun:
         nonlocal create_state

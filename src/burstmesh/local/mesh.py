@@ -39,6 +39,7 @@ from burstmesh.directory.amendments import (
 )
 from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
 from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_advice
+from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.directory.startup import check_stored_run, get_last_step, lock_directory
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
@@ -197,6 +198,7 @@ class LocalMesh:
             raise
 
     def __enter__(self) -> Self:
+        warn_of_numerics_defects(self.run)  # The peers log to their files.
         for peer in self.peers:
             peer.start()
         return self
