@@ -10,5 +10,7 @@
 - **Not chosen:** a sync of whole files. Linux records a write error for the file, before the page can be evicted, so the sync of one page reports it. That was confirmed with failing
   loop devices under XFS, ext4, btrfs and overlayfs on Linux 7.3, with a clean first page. NFS and ZFS were not tried. For 1 GiB of dirty pages in 16 files on ext4, at a load of 35,
   one page each took 0.016, 0.025 and 0.027 s, and the whole files 0.80, 0.82 and 0.84 s.
+- **Failed attempt:** a restore checked the files only at its end. Under real write errors a lost gradient was malformed before that, and the peer exited. Any error of a restore now checks them.
+  A lone Muon peer in its smallest cgroup then survived 22 periods of write errors on XFS, and its 35 steps equal `reference`.
 - **Cost:** those syncs for each evaluation of a peer that spills, and a restore after each write error. `export` makes five more hash passes, which were not timed.
 - **Tests:** `tests/storage/test_spill_errors.py`, `test_a_failed_write_is_reported_once`.

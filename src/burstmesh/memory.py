@@ -20,7 +20,7 @@ import threading
 import time
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import repeat
@@ -357,6 +357,16 @@ def check_spill_files() -> None:
     """Raise SpillError unless all that has been read from spill files was intact. It may block."""
     if _budgets:
         _budgets[-1].check_spill_files()
+
+
+@contextlib.contextmanager
+def explain_lost_pages() -> Iterator[None]:
+    """Replace an error of the block with SpillError if a failed write may be its cause."""
+    try:
+        yield
+    except Exception:
+        check_spill_files()
+        raise
 
 
 def allocate_state_array(count: int) -> NDArray[np.float32]:

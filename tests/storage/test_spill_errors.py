@@ -4,11 +4,14 @@ import pytest
 
 from burstmesh import api, memory
 from burstmesh.directory import export, fork, memory_budget
+from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.memory import MemoryBudget, SpillError
+from burstmesh.model.engines import get_layout
 from burstmesh.model.huggingface import export as weights_export
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import recompute_step, verify_directory
+from burstmesh.storage import store
 from burstmesh.storage.reader import StoredRun
 from burstmesh.storage.snapshots import SnapshotFiles
 from burstmesh.training import muon
@@ -89,6 +92,19 @@ def test_verify_blames_no_step_for_a_lost_direction(tmp_path, run, disk, monkeyp
         verify_directory(tmp_path / "run")
     with pytest.raises(SpillError):
         recompute_step([StoredRun(tmp_path / "run")], 1)
+
+
+def test_start_repeats_a_replay_whose_gradient_was_lost(tmp_path, run, disk, monkeypatch, caplog):
+    """The gradient is then malformed, which raises another error before any checksum."""
+
+    def lose_first_gradient(_, gradient):
+        if "not starting until" not in caplog.text:
+            disk.lose_pages(gradient[-1])
+
+    inject_before(monkeypatch, store, "Transition", lose_first_gradient)
+    with memory_budget.create_memory_budget(tmp_path, 0, 0):
+        opened = open_run(run, get_layout(run), tmp_path / "run", member_count=1)
+    assert opened.restored.head.step == 2 and "failed a write of a spill file" in caplog.text
 
 
 def test_lone_member_votes_for_nothing_that_it_read_from_a_failing_disk(

@@ -8,7 +8,7 @@ import msgspec
 from burstmesh.config.amendments import find_past_change
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, MiscomputationError
-from burstmesh.memory import allocate_state_array, check_spill_files
+from burstmesh.memory import allocate_state_array, check_spill_files, explain_lost_pages
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
@@ -146,6 +146,7 @@ class Store:
         record = self.log.read_complete_record(step)
         return bool(record and self.gradients.has_gradient(step, record.gradient_hashes))
 
+    @explain_lost_pages()
     def restore_state(
         self,
         run: RunConfig,

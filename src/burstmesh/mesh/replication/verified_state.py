@@ -14,7 +14,13 @@ from functools import partial
 from typing import Any
 
 from burstmesh.errors import ProtocolError
-from burstmesh.memory import SpillError, check_spill_files, has_spill_files, retain_buffer
+from burstmesh.memory import (
+    SpillError,
+    check_spill_files,
+    explain_lost_pages,
+    has_spill_files,
+    retain_buffer,
+)
 from burstmesh.model.layout import Chunk
 from burstmesh.runtime import Buffer, ResultT, Runtime
 from burstmesh.storage.snapshots import SnapshotHeader, compute_header
@@ -196,11 +202,8 @@ class VerifiedState:
         self, chunk: Chunk, function: Callable[[], ResultT], on_done: Callable[[ResultT], None]
     ) -> None:
         def run_job() -> Any:
-            try:
+            with explain_lost_pages():
                 return None if self._is_closed else function()
-            except (CorruptMemoryError, ProtocolError):
-                check_spill_files()  # The disk may be the cause.
-                raise
 
         def finish_job(result: ResultT) -> None:
             if not self._is_closed:
