@@ -1,4 +1,4 @@
-"""The parent's credentials in a fork, after `--revoke-all` in either."""
+"""The parent's credentials in a fork that commit 4aa466f6 wrote, after `--revoke-all` in either."""
 
 import shutil
 
@@ -7,6 +7,10 @@ import pytest
 from burstmesh.net import revocation_file
 from tests.net.nodes import CREDENTIALS, Node, run_on_loop
 from tests.net.test_revocation import issue_credential, shift_clock
+
+
+def write_ancestors(directory):
+    (directory / revocation_file.ANCESTORS_FILE_NAME).write_text('fork_ids = [""]\n')
 
 
 @pytest.mark.parametrize("is_file_copied", [True, False])
@@ -18,7 +22,7 @@ async def test_fork_needs_its_parents_file_to_admit_a_new_credential(tmp_path, i
     for directory in (fork, parent):
         directory.mkdir()
         revocation_file.revoke_all_credentials(directory)
-    revocation_file.inherit_credentials(parent, "", fork)
+    write_ancestors(fork)
     generation = revocation_file.load_revocations(parent).generation
     new_worker, peer = Node(issue_credential(600, generation, fork_id="")), Node(CREDENTIALS["a"])
     if is_file_copied:
@@ -36,7 +40,7 @@ async def test_fork_revokes_the_generations_that_its_parent_had_by_then(
     parent, fork, peer = tmp_path / "parent", tmp_path / "fork", Node(CREDENTIALS["a"])
     parent.mkdir()
     fork.mkdir()
-    revocation_file.inherit_credentials(parent, "", fork)
+    write_ancestors(fork)
     shift_clock(monkeypatch, days=clock_offset_days)
     workers = []
     for _ in range(8):
@@ -56,7 +60,7 @@ async def test_fork_revokes_the_generations_that_its_parent_had_by_then(
 @run_on_loop
 async def test_own_credentials_of_a_fork_do_not_depend_on_the_clock(tmp_path, monkeypatch):
     peer = Node(CREDENTIALS["a"])
-    revocation_file.inherit_credentials(tmp_path, "", tmp_path)
+    write_ancestors(tmp_path)
     shift_clock(monkeypatch, days=365)
     revocation_file.revoke_all_credentials(tmp_path)
     generation = revocation_file.load_revocations(tmp_path).generation

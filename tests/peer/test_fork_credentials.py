@@ -48,9 +48,7 @@ def test_killed_fork_leaves_no_copy_of_the_key(parent, tmp_path, number):
 
 
 @pytest.mark.parametrize("issuer_index", [0, 1])
-def test_credential_admits_to_the_pools_of_its_issuer_and_its_forks_only(
-    parent, tmp_path, issuer_index
-):
+def test_credential_admits_to_the_pool_of_its_issuer_only(parent, tmp_path, issuer_index):
     api.fork_directory(parent, tmp_path / "fork", step=1)
     directories = [parent, tmp_path / "fork"]
     run_cli("credential", directories[issuer_index], "--output", tmp_path / "credential")
@@ -65,5 +63,6 @@ def test_credential_admits_to_the_pools_of_its_issuer_and_its_forks_only(
 
     for index, directory in enumerate(directories):
         with run_peers([LocalPeer(directory, [], [])], until_step=1):
-            expected = "accepted" if index >= issuer_index else "another fork"
+            refusal = "revoked" if index > issuer_index else "another fork"
+            expected = "accepted" if index == issuer_index else refusal
             assert expected in uvloop.run(dial_peer(directory))

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from burstmesh.config.amendments import check_list_size
+from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
@@ -21,10 +22,11 @@ from burstmesh.config.members import (
     format_members,
 )
 from burstmesh.config.peer import PeerConfig, format_peer_config
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
+from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.invitations import FOUNDING_FILE_NAME
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
@@ -35,6 +37,7 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
+from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import DIRECTORY_MODE
 
 CREATION_ID_FILE_NAME = "creation-id"
@@ -75,6 +78,16 @@ def _founds_fork(
     """Return whether `fork --members` has named all of `members`."""
     are_founders = all(any(f.has_certificate(m.certificate) for f in founders) for m in members)
     return bool(fork_point and fork_point.founding_step == fork_point.step and are_founders)
+
+
+def _approve_first_step(peer_directory: Path, amendments: Amendments) -> None:
+    """The fork may have begun long ago, and `amendments` may have another lab's proposal.
+
+    Since the base precedes every committed list, the approval counts for the fork's first step
+    only. Its sequence supersedes no other decision of this lab.
+    """
+    approval = AmendmentApproval.from_lists(-1, [amendments], amendments)
+    save_approval(peer_directory, approval, sequence=1)
 
 
 def create_peer_directories(
@@ -154,8 +167,12 @@ def create_peer_directories(
                 texts[CERTIFICATE_FILE_NAME] = member.certificate
                 for file_name, text in texts.items():
                     replace_file(peer_directory / file_name, text.encode())
-                if is_founding:  # After founders.toml, which shows whether this is a fork.
+                if not founders:
                     save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
+                elif is_founding:
+                    _approve_first_step(peer_directory, amendments)
+                if founders:  # The key may have issued credentials that a lost file has revoked.
+                    revoke_all_credentials(peer_directory)
                 # A founder that joins again continues its earlier directory, whatever that id was.
                 if not any(founder.has_certificate(member.certificate) for founder in founders):
                     save_creation_id(peer_directory)

@@ -17,7 +17,7 @@ from burstmesh.config.amendments import (
     relocate_streams,
     select_effective,
 )
-from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, get_approver_id
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.locations import is_url, resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -31,7 +31,9 @@ from burstmesh.config.members import (
     format_members,
     get_listen_address,
     load_corpus_digest,
+    load_fork_id,
     load_fork_point,
+    load_founding_step,
     load_members,
     load_membership_step,
     parse_address,
@@ -50,7 +52,7 @@ from burstmesh.directory.amendments import (
     read_reported_amendments,
     read_stream_locations,
 )
-from burstmesh.directory.approval_files import save_approval
+from burstmesh.directory.approval_files import load_ledger, save_approval, save_ledger
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
 from burstmesh.directory.memory_budget import limit_command_memory
@@ -68,7 +70,7 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME, inherit_credentials
+from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
 from burstmesh.storage.log import RecordLog
@@ -77,11 +79,7 @@ from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
 from burstmesh.storage.votes import read_stored_vote_state
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
-_COPIED_FILE_NAMES = (
-    "manifest.bin",
-    REVOCATIONS_FILE_NAME,
-    PROVENANCE_FILE_NAME,
-)
+_COPIED_FILE_NAMES = ("manifest.bin", PROVENANCE_FILE_NAME)
 
 
 class _ForkMembers(NamedTuple):
@@ -146,7 +144,10 @@ def fork_run(
         is_behind = (
             fetches and step > stored.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1
         )
-        if not record and (new_members or not is_behind):
+        given_fork_id = ""
+        if not record and fetches and members_path:
+            given_fork_id = _load_founding_id(members_path, stored, step)
+        elif not record and not is_behind:
             raise InputError(
                 f"{path} has no record of step {step}; its log ends at step {stored.step}"
             )
@@ -177,11 +178,12 @@ def fork_run(
                 fork_id = derive_fork_id(identity.fork_id, members.fork_point, name + suffix)
                 if new_members and record:
                     fork_id = derive_founding_id(fork_id, record, new_members)
+                fork_id = given_fork_id or fork_id
                 founding_step = members.fork_point.founding_step or 0
                 identity = replace(identity, fork_id=fork_id, founding_step=founding_step)
                 founders = new_members or load_members(source / FOUNDERS_FILE_NAME)
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
-                inherit_credentials(source, stored.identity.fork_id, directory)
+                revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))
                 if (config := load_peer_config(directory)).listen != load_peer_config(
                     source
@@ -228,6 +230,17 @@ def _load_new_members(members_path: Path, fetches: bool) -> Members:
     if fetches and len(members) == 1:
         raise InputError(f"--fetch needs another member, but {members_path} lists only one")
     return members
+
+
+def _load_founding_id(members_path: Path, stored: StoredRun, step: int) -> str:
+    """That id covers the record of `step`, so a lab without the record needs another lab's."""
+    fork_id = load_fork_id(members_path)
+    if load_founding_step(members_path) != step or fork_id == stored.identity.fork_id:
+        raise InputError(
+            f"{stored.path} has no record of step {step}; its log ends at step {stored.step}, so "
+            f"--members must be the {FOUNDERS_FILE_NAME} of another lab's fork from step {step}"
+        )
+    return fork_id
 
 
 def _find_own_member(source: Path, members: Members) -> Member | None:
@@ -393,6 +406,9 @@ def _write_peer_files(
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
     save_creation_id(directory)
+    # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
+    copies, keys = load_ledger(source).hosts, map(get_approver_id, members.pinned)
+    save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys if key in copies}))
     base = record or log.head
     bases = [record.amendments if record else approved]
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.

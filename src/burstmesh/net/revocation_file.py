@@ -9,8 +9,8 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.toml import format_toml, load_optional_toml
-from burstmesh.durable_files import replace_file, replace_shared_file
+from burstmesh.config.toml import load_optional_toml
+from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import (
@@ -54,13 +54,8 @@ def load_revocations(directory: Path, fork_id: str | None = None) -> Revocations
     return Revocations(content.generation, frozenset(content.expiries), fork_ids)
 
 
-def inherit_credentials(parent_directory: Path, parent_fork_id: str, directory: Path) -> None:
-    """Let the fork in `directory` admit the workers of its parent, whose pilots may still run."""
-    ancestors = _AncestorFile(fork_ids=(*_load_ancestor_ids(parent_directory), parent_fork_id))
-    replace_file(directory / ANCESTORS_FILE_NAME, format_toml(ancestors).encode())
-
-
 def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
+    """Only a fork that commit 4aa466f6 has written lists any."""
     ancestors = load_optional_toml(directory / ANCESTORS_FILE_NAME, _AncestorFile)
     return ancestors.fork_ids if ancestors else ()
 

@@ -1,0 +1,91 @@
+"""A lab that has no record of a fork's step keeps its exclusions, and admits no old credential."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from burstmesh.config.approvals import (
+    AmendmentHistory,
+    ApprovalSet,
+    EvidenceCopy,
+    get_approver_id,
+)
+from burstmesh.config.members import load_fork_id, load_members
+from burstmesh.directory.approval_files import load_amendment_approval, load_ledger, save_ledger
+from burstmesh.directory.fork import fork_run
+from burstmesh.directory.host_evidence import open_evidence
+from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalPeer
+from burstmesh.net.revocation_file import load_revocations
+from burstmesh.pool.evidence import Exclusion, HostEvidence
+from burstmesh.transfer.messages import Host
+from tests.peer.test_fork_members import check_training, fork_peer
+from tests.support.member_histories import extract_histories
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import run_cli
+
+EVIDENCE = HostEvidence(
+    exclusions=(Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")])),)
+)
+
+
+@pytest.fixture
+def histories(tmp_path):
+    """The log of backup/a ends at step 2, and that of grown/b at step 8."""
+    return extract_histories(tmp_path)
+
+
+@pytest.fixture
+def members(histories):
+    return load_members(histories["grown"][1].directory / "members.toml")[:2]
+
+
+def initialize_founder(histories, holder, member):
+    directory = holder.directory.with_name("a")
+    directory.mkdir()
+    for name in ("key.pem", "certificate.pem"):
+        shutil.copy(histories["backup"][0].directory / name, directory)
+    options = ["--peer", f"a={member.address}", "--founders", holder.directory / "founders.toml"]
+    run_cli("init", holder.directory / "run.toml", "--dir", directory.parent, *options)
+    return directory
+
+
+def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_path):
+    parent, target = histories["backup"][0].directory, tmp_path / "new/a"
+    open_evidence(parent, lambda write, _: write()).save(EVIDENCE, None)
+    holder = fork_peer(histories["grown"][1], tmp_path / "new/b", members)
+    founders_path = holder.directory / "founders.toml"
+    with pytest.raises(InputError, match=r"no record of step 9.*founders\.toml"):
+        fork_run(parent, 9, target, fetches=True, members_path=founders_path)
+    fork_run(parent, 8, target, fetches=True, members_path=founders_path)
+    assert load_fork_id(target / "founders.toml") == load_fork_id(founders_path)
+    lagging = LocalPeer(target, [], ["--workers", "1"])
+    with run_peers([holder, lagging], until_step=8):  # The lagging lab has seen no amendment.
+        wait_until(lambda: len(load_ledger(target).amendments) == 2)
+        run_cli("amend", target, "--approve", load_amendment_approval(holder.directory).digest)
+    check_training([holder, lagging], "grown")
+    assert open_evidence(target, None).initial.exclusions == EVIDENCE.exclusions
+
+
+def test_fork_keeps_the_copies_of_other_labs_exclusions(histories, members, tmp_path):
+    parent, key = histories["grown"][1], get_approver_id(members[0])
+    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))
+    save_ledger(parent.directory, ApprovalSet(hosts={key: copy, "gone/00000000": copy}))
+    holder = fork_peer(parent, tmp_path / "new/b", members)
+    assert load_ledger(holder.directory).hosts == {key: copy}
+
+
+def test_init_with_a_members_key_revokes_its_earlier_credentials(histories, members, tmp_path):
+    holder = fork_peer(histories["grown"][1], tmp_path / "new/b", members)
+    assert load_revocations(initialize_founder(histories, holder, members[0])).generation
+
+
+def test_approval_of_init_counts_for_the_first_step_of_a_fork_only(histories, members, tmp_path):
+    holder = fork_peer(histories["grown"][1], tmp_path / "new/b", members)
+    with open(holder.directory / "run.toml", "a") as file:
+        file.write("[[amendments]]\nfrom_step = 11\noptimizer.learning_rate = 0.5\n")
+    approval = load_amendment_approval(initialize_founder(histories, holder, members[0]))
+    assert approval.sequence < load_amendment_approval(holder.directory).sequence
+    assert approval.is_outstanding(AmendmentHistory(8, approval.amendments[:-1], {0: ()}, 8))
+    assert not approval.is_outstanding(AmendmentHistory(9, approval.amendments[:-1], {0: ()}, 8))
