@@ -8,4 +8,5 @@
   that a lab's running pilots could not join the fork that replaced their run.
 - **Cost:** a revocation in the parent after the fork must be repeated in the fork. A credential of an earlier release
   names no fork, and works in all until it is revoked.
-- **Test:** `test_credential_admits_to_the_pools_of_its_issuer_and_its_forks_only`.
+- **Later:** new forks [refuse their parent's credentials](fork-admits-parents-credential.md) after all.
+- **Test:** `test_credential_admits_to_the_pool_of_its_issuer_only`.

@@ -10,3 +10,4 @@
 - **Rejected.** The copies alone: a lab publishes its evidence only while it reaches a majority, and such a fork follows the loss of one.
 - **Cost.** None.
 - **Test.** tests/peer/test_lagging_fork_lab.py.
+  The tester's reproduction reused the parent's credential in the fork, so its set-up now issues a new one.

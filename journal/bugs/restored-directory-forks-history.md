@@ -25,8 +25,8 @@ others ignore a second history, but they [fetched it and crashed](restored-found
 **What remains, and why.** Suppose the machine has rebooted or is another one, and no member reaches it. Its disk,
 `/dev/shm` and every packet that it receives are then those of a true lone member that was switched off at the time of the
 backup. A program does the same in both cases, and the true lone member must train. So the restored one trains until the
-first notice arrives. The same holds for a founder without an address, which nobody can dial. That bug is
-[open](unreachable-restored-founder-trains-alone.md).
+first notice arrives. The same holds for a founder without an address, which nobody can dial. That bug has
+[its own entry](unreachable-restored-founder-trains-alone.md).
 
 **Cost.** A lone member with an address leads 2 s after its start.
 

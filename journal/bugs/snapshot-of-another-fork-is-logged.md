@@ -6,7 +6,9 @@
 - **Cause:** a snapshot's copy of its record was checked only by the run fingerprint, which forks share.
 - **Fix:** the copy must have the hash that the log names for its step, or chain to the step before. If the log names no
   hash, its fork id must be the directory's, and its amendments must agree with the logged steps.
-- **Remains:** snapshots of earlier releases and forks of reference runs have no fork id. Such a snapshot passes if the
+  A snapshot of an earlier release has no fork id, so a fork takes it for foreign if it is beyond the log's end.
+- **Remains:** in the original run such a snapshot passes, as does one of a reference run's fork, if the
   two histories differ only after the log's end.
-- **Cost:** one more element in the snapshot's last frame, which earlier releases ignore.
+- **Cost:** one more element in the snapshot's last frame, which earlier releases ignore. An earlier release's fork that
+  has lost the end of its log fetches its own later snapshot again.
 - **Test:** tests/storage/test_foreign_snapshots.py.

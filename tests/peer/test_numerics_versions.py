@@ -17,7 +17,12 @@ from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
 from tests.support.runs import append_text, list_checksums, run_cli
-from tests.support.stored_runs import create_version_2_peer, remove_version_3_keys, run_peer
+from tests.support.stored_runs import (
+    create_version_2_peer,
+    remove_version_3_keys,
+    run_peer,
+    write_vote_digest,
+)
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("format-2")
 RUN_PATH = FIXTURE_DIRECTORY / "run.toml"
@@ -42,6 +47,7 @@ VERSION_4_STEP_8_CHECKSUM = "9daf4494157e0497386c1c4203b5cd19f18495120f0cec78c02
 def copy_stored_data(directory: Path) -> Path:
     shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
     shutil.copy(FIXTURE_DIRECTORY / "manifest.bin", directory)
+    write_vote_digest(directory)
     return directory
 
 

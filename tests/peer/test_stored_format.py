@@ -14,7 +14,7 @@ from burstmesh.storage import store
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import StoredRun, open_data, read_steps
 from tests.support.runs import append_text, list_checksums, run_cli
-from tests.support.stored_runs import create_version_2_peer, run_peer
+from tests.support.stored_runs import create_version_2_peer, run_peer, write_vote_digest
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("format-1")
 STEP_8_CHECKSUM = "44fc1617144256d1aa671343bd038de5fff770b72230f7b1e14a8b248df08ea1"
@@ -25,6 +25,7 @@ def create_peer_directory(tmp_path: Path) -> Path:
     directory = create_version_2_peer(FIXTURE_DIRECTORY / "run.toml", tmp_path)
     shutil.copy(FIXTURE_DIRECTORY / "manifest.bin", directory)
     shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
+    write_vote_digest(directory)
     return directory
 
 

@@ -13,7 +13,7 @@ import pytest
 
 from burstmesh.storage.reader import StoredRun
 from tests.support.runs import list_checksums, run_cli
-from tests.support.stored_runs import run_peer
+from tests.support.stored_runs import run_peer, write_vote_digest
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("format-3")
 
@@ -30,6 +30,7 @@ def peer_directory(tmp_path):
     shutil.copytree(FIXTURE_DIRECTORY / "data", directory / "data")
     for name in ("manifest.bin", "amendment-approval.toml"):
         shutil.copy(FIXTURE_DIRECTORY / name, directory)
+    write_vote_digest(directory)
     return directory
 
 

@@ -6,6 +6,7 @@ from burstmesh.config.approvals import MemberApproval
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import VoteState
 from burstmesh.mesh.replication.retention import Retention
+from burstmesh.storage import identity
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
 from tests.support.mesh_simulation import start_simulation
@@ -72,11 +73,10 @@ def test_lone_member_that_fetches_a_change_of_members_recovers_again():
     assert voter.is_recovering
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its state equals that of a true lone member"
-)
-def test_restored_founder_that_no_member_reaches_does_not_vote():
-    simulation, (founder,) = start_simulation(1, step_count=100)
+def test_restored_founder_that_no_member_reaches_does_not_vote(monkeypatch):
+    with monkeypatch.context() as patch:  # The last format whose releases could grow a run.
+        patch.setattr(identity, "FORMAT_VERSION", 3)
+        simulation, (founder,) = start_simulation(1, step_count=100)
     backup = create_backup(founder)
     simulation.change_members("add")
     simulation.require_step("with two members", 12, lambda: list(simulation.peers.values()))
@@ -84,6 +84,7 @@ def test_restored_founder_that_no_member_reaches_does_not_vote():
         peer.stop()
     restore_backup(simulation, founder, backup)
     assert not simulation.world.run_until(lambda: founder.node and founder.node.is_ready, 20)
+    assert simulation.world.counters["earlier_lone_directory_refused"] == 1
 
 
 def test_promises_hold_until_a_lone_members_backup_has_been_restored():

@@ -58,6 +58,17 @@ def test_later_snapshot_of_a_forks_parent_is_not_logged(trained, tmp_path, membe
     assert (opened.restored.head.step, opened.store.log.head.step) == (16, 16)
 
 
+@pytest.mark.parametrize("step", [16, 63])
+def test_later_snapshot_without_a_fork_id_is_foreign_in_a_fork(trained, tmp_path, step):
+    """Earlier releases wrote none. The parent's step 64 also continues a fork's step 63."""
+    run, root = trained
+    run_reference(run, tmp_path / "parent", 1, step)
+    write_fork(StoredRun(tmp_path / "parent"), tmp_path, step)
+    entry = replace(StoredRun(root / "complete").store.snapshots.read_log_entry(64), fork_id=None)
+    assert StoredRun(tmp_path).store.is_foreign_entry(entry)
+    assert not StoredRun(tmp_path / "parent").store.is_foreign_entry(entry)
+
+
 def test_snapshot_with_another_record_does_not_replace_a_lost_one(trained, tmp_path):
     run, root = trained
     directory = shutil.copytree(root / "complete", tmp_path / "copy")

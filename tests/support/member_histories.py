@@ -16,7 +16,9 @@ Never regenerate the archive.
 import tarfile
 from pathlib import Path
 
+from burstmesh.config.members import load_members
 from burstmesh.local.mesh import LocalMesh, LocalPeer
+from tests.support.stored_runs import write_vote_digest
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "peer/member-histories.tar.xz"
 STORED_ROOT = "/tmp/member-histories"
@@ -47,6 +49,8 @@ def extract_histories(
         # Equal files would make parallel tests share one member's files in /dev/shm.
         with open(peer_directory / "founders.toml", "a") as file:
             file.write(f"# {directory}\n")
+        if len(load_members(peer_directory / "members.toml")) == 1:
+            write_vote_digest(peer_directory)
         peer = LocalPeer(peer_directory, [], ["--workers", str(int(peer_directory.name == "a"))])
         histories.setdefault(peer_directory.parent.name, []).append(peer)
     return histories

@@ -4,7 +4,11 @@ import re
 import subprocess
 from pathlib import Path
 
+from burstmesh.peer.vote_digest import create_digest_directory, get_vote_digest_path
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.frames import read_frame
 from burstmesh.storage.reader import read_steps
+from burstmesh.storage.votes import SEQUENCE, VOTE_DIGEST_FILE_NAME, VOTE_FILE_NAMES
 from tests.support.meshes import wait_until
 from tests.support.runs import CLI_COMMAND, run_cli
 
@@ -20,6 +24,15 @@ def create_version_2_peer(run_path: Path, directory: Path) -> Path:
     remove_version_3_keys(directory / "a")
     (directory / "a/peer.toml").write_text('name = "a"\n')  # Without `listen`, any free port.
     return directory / "a"
+
+
+def write_vote_digest(peer_directory: Path) -> None:
+    """Give a copied fixture the digest that its peer has left on a machine that still runs."""
+    path = create_digest_directory(get_vote_digest_path(peer_directory), peer_directory.resolve())
+    data = DiskDirectory(peer_directory / "data")
+    frames = filter(None, (read_frame(data, name) for name in VOTE_FILE_NAMES))
+    latest = max(frames, key=lambda frame: SEQUENCE.unpack_from(frame.payload))
+    (path / VOTE_DIGEST_FILE_NAME).write_bytes(2 * latest.digest)
 
 
 def run_peer(directory: Path, last_step: int) -> str:

@@ -27,6 +27,10 @@ def hash_founders(founders: Members) -> bytes:
     return hash_bytes(msgspec.json.encode(founder_keys))
 
 
+def compute_run_key(identity: RunIdentity, founders: Members) -> bytes:
+    return hash_bytes(identity.fingerprint + identity.fork_id.encode() + hash_founders(founders))
+
+
 def build_mesh_protocol(identity: RunIdentity, founders: Members, layout: Layout) -> WireProtocol:
     fields = {
         "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),

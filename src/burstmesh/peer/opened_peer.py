@@ -40,7 +40,8 @@ from burstmesh.launch.caps import enter_leaf_cgroup
 from burstmesh.mesh.consensus.membership import MemberChange, Membership
 from burstmesh.model.engines import create_engine
 from burstmesh.peer.budget import PeerBudget
-from burstmesh.peer.mesh_protocol import hash_founders
+from burstmesh.peer.earlier_lone_member import check_lone_directory
+from burstmesh.peer.mesh_protocol import compute_run_key
 from burstmesh.peer.startup_checks import (
     explain_missing_corpus,
     find_own_member,
@@ -54,7 +55,6 @@ from burstmesh.peer.vote_digest import (
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.reader import load_initial_state
 from burstmesh.storage.votes import VoteFile
-from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 
 logger = logging.getLogger(__name__)
@@ -88,6 +88,7 @@ class OpenedPeer:
         self.founders = load_members(directory / FOUNDERS_FILE_NAME)
         members = load_members(directory / MEMBERS_FILE_NAME)
         self.own_member = find_own_member(directory, self.credential, members)
+        check_lone_directory(directory)
         engine = create_engine(run)
         self.layout = engine.layout
         self.memory_plan = plan_worker_memory(
@@ -114,10 +115,7 @@ class OpenedPeer:
                 load_cached_state=partial(self.state_cache.load_state, run),
             )
         use_peer_locations(self.stored.corpus, directory)
-        identity = self.stored.identity
-        self.run_key = hash_bytes(
-            identity.fingerprint + identity.fork_id.encode() + hash_founders(self.founders)
-        )
+        self.run_key = compute_run_key(self.stored.identity, self.founders)
         self.digests = MemberDigests(directory, self.run_key)
         self.membership = self._load_membership()
         self.digests.remove_replaced_digest()

@@ -6,9 +6,13 @@ step twice: it recomputes a lost gradient against the record's hashes, or refuse
 
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
+from burstmesh.storage.identity import read_format_version
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import LogEntry
-from burstmesh.storage.votes import read_stored_vote_state
+from burstmesh.storage.votes import VoteFile, read_stored_vote_state
+
+_FIXED_LONE_STATUS_FORMAT_VERSION = 4
+"""Releases with earlier formats could change a run from one member to several."""
 
 
 class LostStepError(InputError):
@@ -28,6 +32,14 @@ def has_other_members(log: RecordLog, member_count: int) -> bool:
     step = max(log.member_changes, default=0)
     is_latest = step > max(log.list_lost_steps(), default=0)
     return member_count > 1 or (is_latest and len(log.member_changes[step]) > 1)
+
+
+def may_have_grown(directory: Directory, digest_directory: Directory | None) -> bool:
+    """Return whether a lone member's `directory` may be a backup from before others joined."""
+    version = read_format_version(directory)
+    if version is None or version >= _FIXED_LONE_STATUS_FORMAT_VERSION:
+        return False
+    return not VoteFile(directory, digest_directory).is_current
 
 
 def find_voted_entry(directory: Directory, log: RecordLog) -> LogEntry | None:

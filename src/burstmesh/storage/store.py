@@ -121,6 +121,8 @@ class Store:
             return successor.parent_hash != get_record_hash(record)
         if record.run_fingerprint != self.fingerprint or entry.fork_id not in (None, self._fork_id):
             return True
+        if self._fork_id and entry.fork_id is None and record.step > log.head.step:
+            return True  # An earlier release wrote it, perhaps for the parent.
         if parent := log.read_record(record.step - 1):
             return get_record_hash(parent) != record.parent_hash
         if not (latest := log.read_latest_record()):

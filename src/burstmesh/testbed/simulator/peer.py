@@ -31,6 +31,7 @@ from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
+from burstmesh.storage.lone_member import may_have_grown
 from burstmesh.storage.reads import ReadError
 from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.store import RestoredState, Store
@@ -218,6 +219,10 @@ class SimulatedPeer:
             process.call_later(1.0, self._start_node)
             return
         try:
+            is_lone = len(self.find_latest_members().members) == 1
+            if is_lone and may_have_grown(self.disk, self.vote_digest_disk):
+                self._world.record_event("earlier_lone_directory_refused", self.name)
+                return
             store, restored = recover_store(
                 self.disk,
                 scenario.layout,

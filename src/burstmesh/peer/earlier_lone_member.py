@@ -1,0 +1,55 @@
+"""Refuses a lone member's directory that may be the backup of a run that has since grown."""
+
+import shlex
+import tomllib
+from pathlib import Path
+
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    load_members,
+    load_numerics_version,
+)
+from burstmesh.data.files import report_errors
+from burstmesh.directory.startup import find_log_fingerprint
+from burstmesh.errors import InputError
+from burstmesh.peer.mesh_protocol import compute_run_key
+from burstmesh.peer.vote_digest import MemberDigests, find_digest_directory
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.lone_member import may_have_grown
+from burstmesh.storage.reader import StoredRun, find_data
+
+
+def check_lone_directory(path: Path) -> None:
+    """Raise InputError, before the start raises the data format and so loses the evidence."""
+    if len(load_members(path / MEMBERS_FILE_NAME)) > 1:
+        return
+    step = 0
+    if found := find_data(path):
+        digest_path = find_digest_directory(path)
+        if not may_have_grown(found[0], DiskDirectory(digest_path) if digest_path else None):
+            return
+        run_key = compute_run_key(found[1], load_members(path / FOUNDERS_FILE_NAME))
+        if len(load_members(MemberDigests(path, run_key).find_latest_members())) > 1:
+            return
+        step = StoredRun(path).step
+    elif find_log_fingerprint(path) or not _is_initialized_by_earlier_release(path):
+        return
+    remedy = "run `burstmesh init` for a new directory"
+    if step:
+        remedy = f"run `burstmesh fork {shlex.quote(str(path))} --step {step} --dir NEW_DIR`"
+    raise InputError(
+        f"{path} has one member and is from a release that could add others, so it may be an old "
+        f"copy that would commit a second history; if the run has grown, replace "
+        f"{MEMBERS_FILE_NAME} with a member's, and otherwise {remedy}, which continues with the "
+        "same checksums"
+    )
+
+
+def _is_initialized_by_earlier_release(path: Path) -> bool:
+    """Later releases have numerics version 5 or more, or else write a key that is as new."""
+    if load_numerics_version(path / FOUNDERS_FILE_NAME) >= 5:
+        return False
+    with report_errors(str(path / "run.toml")):
+        run = tomllib.loads((path / "run.toml").read_text("utf-8-sig"))
+    return "gradient_delay" not in run.get("optimizer", {})
