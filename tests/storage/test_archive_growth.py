@@ -1,7 +1,11 @@
 """A removed checkpoint leaves no complete record, which would hold all amendments."""
 
+from types import SimpleNamespace
+
+from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.reference import trainer
 from burstmesh.storage import store
+from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import StoredRun
 from tests.support.runs import create_run
 
@@ -20,3 +24,8 @@ def test_archive_keeps_no_complete_record_of_a_removable_checkpoint(tmp_path, mo
     assert min(stored.list_kept_steps()) < 10
     for step in stored.list_kept_steps():
         assert stored.restore_kept_state(step).state.run.amendments == log.read_amendments()
+
+    # A peer that has restored itself from a checkpoint offers it, and a download needs its record.
+    step = min(stored.list_kept_steps())
+    server = SimpleNamespace(_store=stored.store, _retention=SimpleNamespace(snapshot_steps=[step]))
+    assert not is_abbreviated(FetchServer._read_record(server, step))
