@@ -30,6 +30,7 @@ The floor of 1/32 bounds the noise of step 2 if step 1's gradient is abnormally 
 
 Only the choices in bold were built. A run that never clips keeps its checksums.
 With every step clipped, six steps of a small GPT-2 moved its first attention matrix by a tenth of the update away from PyTorch's.
+So numerics version 6 [keeps the estimate only with the delay](bugs/muon-estimates-clipping-factor.md).
 
 ## Loss and bits
 
@@ -129,5 +130,5 @@ Owners would gain a fifth, only with four AVX2 cores, fast links and under 14 s 
 
 ## The noise in `gradient_norm`
 
-It stays. The noise's variance depends on each shard's values, which the sums do not determine, and the loss chunk that could carry it leaves before the backward pass.
+Numerics version 6 [lets the quantum follow the norm](bugs/larger-batch-inflates-gradient-norm.md). The noise itself cannot be subtracted: its variance depends on each shard's values, which the sums do not determine, and the loss chunk that could carry it leaves before the backward pass.
 Subtracting the variance of uniform rounding would be right at a sixteenth of the usual norm, but give zero at a hundredth. The figure would also no longer explain a step's clipping.

@@ -20,7 +20,8 @@ grouping with bf16 operands on a 256 x 1,024 matrix. A cell has the error agains
 | i^-1.5, at 8 x 32 | 1.4, 1.13 | 1.2, 1.13 | 2.1, 1.13 | 2.2, 1.13 | 14.3, 1.13 | 8.1, 1.14 |
 
 The plan was one group of five. It looks best on a random matrix, and **diverges on any realistic spectrum**: rounding gives the Gram
-matrix negative eigenvalues, which grow 12 times an iteration. Groups of three have outliers. Pairs are as accurate as PyTorch.
+matrix negative eigenvalues, which grow 12 times an iteration. Groups of three have outliers. Pairs are as accurate as PyTorch on these spectra.
+They [diverge on others](bugs/muon-paired-iterations-diverge.md), so numerics version 6 has none.
 
 The norm is the root of the first Gram matrix's trace. It, the term `a X` and the final scale go into the small factor, so no
 elementwise pass over X remains.

@@ -6,9 +6,9 @@
   previous batch size, so the rounding noise of that one step grew by the square root of the ratio.
 - **Fix:** in numerics version 4, shards lower every exponent by half the logarithm of that ratio, and the optimizer reads
   the finished gradient accordingly. The shift travels in `ShardSettings`.
-- **Still open:** the noise follows Adam's denominator. A gradient that is pure sampling noise shrinks 16 times with that
+- **Left in versions 4 and 5:** the noise follows Adam's denominator. A gradient that is pure sampling noise shrinks 16 times with that
   amendment, and its norm is 29% too high until the second moment has followed. The update's error is the usual one.
-  Three facts keep it open:
+  Three facts kept it open there:
   1. The norm sets the clipping factor, and the quantum sets the rounding. Changing either changes the checksums of existing configs.
      That also rules out lowering the exponents further, which would cure only the first of those steps.
   2. No function of the sums gives the exact norm. A gradient and its own rounded form have equal terms in every shard, while
@@ -18,6 +18,24 @@
      then not be the one that was compared with `clip_norm`. This is possible, and was not built: it adds work to every term of every step.
 
   So `gradient_norm` stays the norm of the gradient that is applied. The noise is inversely proportional to `optimizer.gradient_resolution`.
-- **Cost:** that step has the bits of the following ones. Runs of versions 2 and 3 keep the bug with their checksums.
+- **Fix in version 6:** the first step of a batch that is r times as large lowers the exponents by all of log2(r), and that of a new context length by 4.
+  After any step whose norm is under half of what the state's quanta suit, `clip_factor` rises to that ratio. It is already part of the state, and the
+  exponents give the expected norm, so no format changes. The table has the norm's error in the first three steps, on random gradients.
+
+  | Drop | Version 5 | Version 6 |
+  |---|---|---|
+  | 16-fold, from 2 to 512 sequences | 29%, 26%, 25% | 0.02%, 0.11%, 0.08% |
+  | 64-fold, from 1 to 4,096 sequences | 227%, 231%, 223% | 0.14%, 0.09%, 0.05% |
+  | 16-fold, without an amendment | 26%, 30%, 30% | **26%**, 0.18%, 0.23% |
+  | 64-fold, without an amendment | 178%, 174%, 185% | **178%**, 0.62%, 0.23% |
+
+- **Failed attempt:** a shift from the ratio of the context lengths. The reference trainer's engine has a config without the first length,
+  so its checksums differed from a mesh's. `tests/peer/test_model_amendments.py` showed that.
+- **Rejected:** a quantum that is always four times finer. It costs two bits a value in every step, and only moves the drop at which the noise shows.
+- **Still open:** the first step of a drop that no amendment announces, or the first two with a gradient delay. Its quantum is fixed before its
+  gradient exists. Option 3 remains, and version 6 could clip by its result. It needs a further value in every gradient chunk, sum and audit.
+- **Cost:** 15 ms a step at 355M parameters, to count the exponents. A Llama of 0.24M parameters kept its 7.5 bits a parameter and its losses over 300 steps. Its first step
+  after a growth from 1 to 1,024 sequences had 15.7 bits instead of 8.7. Runs of earlier versions keep the bug with their checksums.
 - **Tests:** `tests/training/test_batch_growth.py`, and `test_first_step_of_a_much_larger_batch_has_the_noise_of_the_next`.
-  `test_norm_of_a_much_smaller_gradient_is_accurate` is expected to fail.
+  For version 6: `test_norm_of_a_much_smaller_gradient_is_accurate`, `test_norm_stays_accurate_after_a_batch_that_lowers_it_64_times` and
+  `test_quantum_follows_an_unannounced_drop_of_the_norm`. `test_first_norm_of_an_unannounced_drop_is_accurate` is expected to fail.
