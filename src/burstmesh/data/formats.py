@@ -152,18 +152,19 @@ def _check_size(file: File, array: TokenArray) -> None:
         )
 
 
-def check_empty_file(file: File, header_suffixes: Collection[str]) -> None:
+def check_empty_file(file: File, token_suffixes: Collection[str]) -> None:
     """Refuse a file of 0 bytes that had a header or tokens. Old runs need not pass this.
 
-    `header_suffixes` are the name suffixes of the other files that have a header.
+    `token_suffixes` are the name suffixes of the other files that are not empty.
     """
     with report_errors(file.location):
         array = _describe_datatrove(file)
     if array:
         _check_size(file, array)
-    elif (suffix := os.path.splitext(file.name)[1]) and suffix in (".npy", *header_suffixes):
+    elif (suffix := os.path.splitext(file.name)[1]) and suffix in (".npy", *token_suffixes):
         raise InputError(
-            f"{file.location} is truncated: it has 0 bytes, but a {suffix} file has a header"
+            f"{file.location} is truncated: it has 0 bytes, unlike other {suffix} files; "
+            "copy it again, or delete it if it never had tokens"
         )
 
 

@@ -13,6 +13,7 @@ def expand_pattern(pattern: str) -> Iterator[str]:
         return
     parent_pattern, name_pattern = os.path.split(pattern)
     for parent in expand_pattern(parent_pattern):
+        os.stat(parent or os.curdir)  # A dangling link may lead to a volume that is not mounted.
         if name_pattern == "**":
             # With a trailing separator, only a directory exists.
             for directory in _filter_existing(os.path.join(parent, "")):

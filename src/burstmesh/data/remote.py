@@ -219,6 +219,8 @@ def _read_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
         entry = dict(sync(filesystem.loop, request, auto_decompress=not _is_compressed_file(url)))
         if entry["size"] is None and _is_compressed_file(url):
             entry["size"] = sync(filesystem.loop, _fetch_encoded_size, filesystem, url)
+        elif entry["size"] == 0:  # fsspec takes it from HEAD, and from any successful status.
+            entry["size"] = sync(filesystem.loop, _fetch_response_size, filesystem, url)
         return entry
     options: dict[str, Any] = {}
     if is_refresh and url.startswith("hf://"):
@@ -245,19 +247,29 @@ def _is_compressed_file(url: str) -> bool:
 
 async def _fetch_encoded_size(filesystem: Any, url: str) -> int | None:
     """fsspec omits the size of a response with a Content-Encoding, to which ranges refer."""
+    async with await _send_get(filesystem, url, {"Range": "bytes=0-0"}) as response:
+        response.raise_for_status()
+        total = response.headers.get("Content-Range", "").partition("/")[2]
+        return int(total) if total.isdecimal() else None
+
+
+async def _fetch_response_size(filesystem: Any, url: str) -> int | None:
+    async with await _send_get(filesystem, url, {}) as response:
+        if response.status != HTTPStatus.OK:
+            raise OSError(errno.EPROTO, f"the server answered with status {response.status}")
+        size: int | None = response.content_length
+        return 0 if size is None and not await response.content.read(1) else size
+
+
+async def _send_get(filesystem: Any, url: str, headers: dict[str, str]) -> Any:
+    """Return the aiohttp response, whose body is not read yet."""
     from burstmesh.data.http_index import create_idle_timeout
 
     options = filesystem.kwargs | {"timeout": create_idle_timeout(_METADATA_TIMEOUT_S)}
     filesystem._set_request_auth(url, options)
-    headers = {"Accept-Encoding": "identity", "Range": "bytes=0-0"}
-    options["headers"] = options.get("headers", {}) | headers
+    options["headers"] = options.get("headers", {}) | {"Accept-Encoding": "identity"} | headers
     session = await filesystem.set_session()
-    async with session.get(
-        filesystem.encode_url(url), auto_decompress=False, **options
-    ) as response:
-        response.raise_for_status()
-        total = response.headers.get("Content-Range", "").partition("/")[2]
-        return int(total) if total.isdecimal() else None
+    return await session.get(filesystem.encode_url(url), auto_decompress=False, **options)
 
 
 def _read_range(

@@ -127,13 +127,13 @@ class TokenStream:
                 f"{self._manifest.path} omits, adds or reorders files that match {self._key}; "
                 "delete it to have it made again"
             )
-        header_suffixes = {os.path.splitext(e.name)[1] for e in self._entries if e.array.offset}
+        token_suffixes = {os.path.splitext(e.name)[1] for e in self._entries if e.size}
 
         def check_file(index: int) -> None:
             if (array := self._entries[index].array).format == "bare":
                 check_bare_file(self.files[index], array, self._vocab_size)
             elif array.format == "empty":
-                check_empty_file(self.files[index], header_suffixes)
+                check_empty_file(self.files[index], token_suffixes)
             hashes = self._manifest.read_hashes(self._first_file_index + index)
             check_constant_runs(self.files[index], array, hashes, self._context_length)
 

@@ -187,11 +187,14 @@ def _read_parquet(
     if not (columns := [name for name in names if name in fields]):
         raise InputError(_describe_missing_field(file.location, fields[0], names))
     metadata, row_count, first_row, row_groups = parquet_file.metadata, 0, 0, list[int]()
-    for index in range(metadata.num_row_groups):
-        if row_count * file.size // max(metadata.num_rows, 1) in byte_range:
+    # Some writers leave `metadata.num_rows` unchanged when they append.
+    group_sizes = [metadata.row_group(index).num_rows for index in range(metadata.num_row_groups)]
+    total_count = max(sum(group_sizes), 1)
+    for index, group_size in enumerate(group_sizes):
+        if row_count * file.size // total_count in byte_range:
             first_row = first_row if row_groups else row_count
             row_groups.append(index)
-        row_count += metadata.row_group(index).num_rows
+        row_count += group_size
     batches = parquet_file.iter_batches(1024, row_groups, columns, use_threads=False)
     column_types = {name: parquet_file.schema_arrow.field(name).type for name in columns}
     rows = (row for batch in batches for row in zip(*batch.columns, strict=True))
