@@ -69,6 +69,7 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
         ({"functions": TOOLS}, None, "convert it to 'tools'"),
         ({"documents": [{"title": "A", "text": "B"}]}, None, "omits a text in 'documents'"),
         ({"prompt": [QUESTION], "messages": [ANSWER]}, None, "lack .* the field 'prompt'"),
+        ({"prompt": "one", "messages": [ANSWER]}, None, "lack .* the field 'prompt'"),
         ({"system": "A", "messages": [QUESTION | {"role": "system"}, ANSWER]}, None, "'system'"),
         ({"messages": None, "system": "A", "prompt": "B", "completion": "C"}, None, "no place"),
         ({"messages": [QUESTION, ANSWER | {"train": False}]}, None, '"weight": 0'),
@@ -186,8 +187,11 @@ def test_token_that_also_ends_the_reasoning_is_no_stop_token():
     assert read_chat_format().stop_tokens == ["<|endoftext|>"]
 
 
-def test_token_that_only_a_class_defines_is_refused():
+def test_token_that_only_a_class_defines_is_supplied_or_refused():
     edit_config(tokenizer_class="GPT2Tokenizer", bos_token=...)
+    ((ids, _),) = prepare_records([{"messages": [QUESTION, ANSWER]}], output="gpt2")
+    assert ids[0] == transformers.AutoTokenizer.from_pretrained("source").bos_token_id == 0
+    edit_config(tokenizer_class="RobertaTokenizer")
     with pytest.raises(InputError, match=r"uses bos_token, which no tokenizer_config\.json names"):
         prepare_records([{"messages": [QUESTION, ANSWER]}])
     edit_config(bos_token=None)

@@ -16,6 +16,7 @@ OTHER_FIELDS = (
 REASONING_FIELDS = ("reasoning_content", "thinking", "reasoning")
 CALL_FIELDS = ("tool_calls", "function_call")
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function", "ipython")
+_FIELD_ROLES = {"system": "system", "prompt": "user", "completion": "assistant"}
 _TEXT_PART_TYPES = ("text", "input_text", "output_text")
 _FOREIGN_MASK_FIELDS = ("train", "training", "masked", "loss", "loss_mask")
 """Other trainers' forms of "weight"."""
@@ -61,10 +62,7 @@ def parse_conversation(record: dict[str, Any], field: str | None) -> Conversatio
         messages.insert(0, _parse_message({"role": "system", "content": record["system"]}, 0))
         first_answer_index += 1
     for key in ("system", *repeated_fields):
-        if not all(
-            any(text.strip() in other for other in _list_texts(messages))
-            for text in _list_texts(record.get(key))
-        ):
+        if not _contains_texts(messages, record.get(key), _FIELD_ROLES[key]):
             raise RecordError(
                 f"the messages lack the text of the field {key!r}; move it into them, name two "
                 "lists of messages 'prompt' and 'completion', or remove that field"
@@ -116,6 +114,16 @@ def _decode_arguments(value: Any) -> Any:
         with suppress(RecordError):
             return value | {"arguments": _decode_json(value["arguments"], dict, "")}
     return value
+
+
+def _contains_texts(messages: list[Message], value: Any, role: str) -> bool:
+    """Return whether `messages` repeat `value`: a list of messages, or a text of `role`."""
+    if isinstance(value, list):
+        return all(_contains_texts(messages, item, role) for item in value)
+    role = value.get("role", role) if isinstance(value, dict) else role
+    roles = ("user", "system") if role == "user" else (role,)
+    texts = _list_texts([message for message in messages if message["role"] in roles])
+    return all(any(text.strip() in other for other in texts) for text in _list_texts(value) if text)
 
 
 def _list_texts(value: Any) -> list[str]:

@@ -30,9 +30,11 @@ from burstmesh.data.prepare_state import ChatFormat, PrepareOptions
 from burstmesh.data.text import replace_surrogates
 from burstmesh.data.tokenizer import (
     TOKEN_ROLES,
+    get_class_defaults,
     is_tokenizer_file,
     list_prefix_tokens,
     load_tokenizer,
+    read_tokenizer_class,
     read_tokenizer_config,
     select_default_separator,
     select_separator,
@@ -72,6 +74,8 @@ class ChatRenderer:
 
         tokenizer = load_tokenizer(source) if source else train_tokenizer([], 0, options.eos_token)
         config = read_tokenizer_config(name) if (name := model or location) else {}
+        class_name = read_tokenizer_class(name) if name else ""
+        config = get_class_defaults(class_name, tokenizer) | config
         if isinstance(extra_tokens := config.get("extra_special_tokens"), dict):
             config = extra_tokens | config
         self._token_variables = {
@@ -87,7 +91,7 @@ class ChatRenderer:
         self._token_variables["eos_token"] = select_separator(tokenizer, self._eos_token)
         self._unknown_token_variables = set[str]()
         """A class of transformers may define them."""
-        if config.get("tokenizer_class") not in _GENERIC_CLASSES:
+        if class_name not in _GENERIC_CLASSES:
             names = {f"{role}_token" for role in TOKEN_ROLES}
             self._unknown_token_variables = names - {"eos_token", *config}
         tokens = [t.content for t in tokenizer.get_added_tokens_decoder().values() if t.special]
@@ -145,8 +149,9 @@ class ChatRenderer:
         )
         prompt = self._text_prefix + prompt
         text = prompt + completion.removesuffix(self._eos_token) + self._eos_token
-        return Passage(text, True, True, 0, answer_spans=[(len(prompt), len(text))])._replace(
-            end_token_spans=[(len(text) - len(self._eos_token), len(text))], is_text_pair=True
+        spans, ends = [(len(prompt), len(text))], [(len(text) - len(self._eos_token), len(text))]
+        return Passage(
+            text, True, True, 0, answer_spans=spans, end_token_spans=ends, is_text_pair=True
         )
 
     def _select_template(self, variables: dict[str, Any]) -> _Template:
@@ -247,6 +252,6 @@ class ChatRenderer:
 def _normalize_text(text: str) -> str:
     if text.isascii():
         return text
-    if TEXT_MARK[0] in text:
-        raise RecordError("the conversation contains the noncharacter U+FDD0")
+    if TEXT_MARK[0] in text or PROBE_WORD in text:
+        raise RecordError("the conversation contains the noncharacter U+FDD0 or U+FDD4")
     return replace_surrogates(text)

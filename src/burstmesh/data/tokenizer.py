@@ -23,6 +23,7 @@ from tokenizers import (
 )
 
 from burstmesh.config.pretrained import (
+    CONFIG_FILE_NAME,
     SPECIAL_TOKENS_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
@@ -42,6 +43,17 @@ _EOS_TOKENS = ("<|endoftext|>", "<|end_of_text|>", "<eos>", "</s>", "[SEP]")
 _TOKEN_FLAGS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 TOKEN_ROLES = ("bos", "eos", "unk", "sep", "pad", "cls", "mask")
 _ADDED_TOKENS_FILE_NAME = "added_tokens.json"
+_CLASS_DEFAULTS: dict[str, dict[str, str]] = {
+    "gpt2": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
+    "llama": {
+        "bos_token": "<s>",
+        "eos_token": "</s>",
+        "unk_token": "<unk>",
+        "padding_side": "left",
+    },
+    "qwen2": dict.fromkeys(("eos_token", "pad_token", "unk_token"), "<|endoftext|>"),
+}
+"""The settings that a base may leave to the class of its model type. None affects a text's ids."""
 _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
@@ -100,6 +112,29 @@ def read_tokenizer_config(source: str) -> dict[str, Any]:
     if "added_tokens_decoder" in config:
         return config
     return config | _read_optional_json(source, SPECIAL_TOKENS_FILE_NAME)
+
+
+def read_tokenizer_class(source: str) -> str:
+    """Return the class that transformers loads `source` with, or the model type that implies it."""
+    if is_tokenizer_file(source):
+        return ""
+    if name := read_tokenizer_config(source).get("tokenizer_class"):
+        return str(name)
+    with suppress(InputError):
+        config = read_model_json(source, CONFIG_FILE_NAME)
+        return str(config.get("tokenizer_class") or config.get("model_type"))
+    return ""
+
+
+def get_class_defaults(name: str, tokenizer: Tokenizer) -> dict[str, str]:
+    """Return the defaults of a tokenizer class, or of a model type's, that apply to `tokenizer`."""
+    key = name.removesuffix("Fast").removesuffix("Tokenizer").lower().replace("qwen3", "qwen2")
+    added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    return {
+        setting: value
+        for setting, value in _CLASS_DEFAULTS.get(key, {}).items()
+        if value in added_tokens or not setting.endswith("_token")
+    }
 
 
 def _read_optional_json(source: str, file_name: str) -> dict[str, Any]:

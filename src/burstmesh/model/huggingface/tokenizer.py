@@ -38,6 +38,7 @@ from burstmesh.data.chat_template import read_chat_template
 from burstmesh.data.prepare_state import ChatFormat
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
+    get_class_defaults,
     is_tokenizer_file,
     load_tokenizer,
 )
@@ -67,17 +68,6 @@ GenerationSettings: TypeAlias = dict[str, Any]
 """A model's special token ids and sampling settings, by their keys in generation_config.json."""
 
 _GENERIC_CLASS = "PreTrainedTokenizerFast"
-_CLASS_DEFAULTS: dict[str, dict[str, str]] = {
-    "gpt2": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
-    "llama": {
-        "bos_token": "<s>",
-        "eos_token": "</s>",
-        "unk_token": "<unk>",
-        "padding_side": "left",
-    },
-    "qwen2": dict.fromkeys(("eos_token", "pad_token", "unk_token"), "<|endoftext|>"),
-}
-"""The settings that a base may leave to the class of its model type. None affects a text's ids."""
 _CHAT_SETTINGS = ("chat_template", "response_schema", "response_template")
 _BATCH_SETTINGS = ("padding_side", "truncation_side")
 _TOKEN_ROLES = ("bos", "eos", "pad", "unk", "sep", "cls", "mask")
@@ -192,7 +182,7 @@ def export_tokenizer(
         content = json.loads(tokenizer.to_str())
         if is_fine_tuned and _has_own_class(run, files, content):
             model_type = files.read_json(CONFIG_FILE_NAME)["model_type"]
-            defaults = _get_class_defaults(config.get("tokenizer_class") or model_type, content)
+            defaults = get_class_defaults(config.get("tokenizer_class") or model_type, tokenizer)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
             has_new_template = _apply_template_settings(tokenizer, declared | config)
             config = _convert_to_generic_class(config, content)
@@ -276,17 +266,6 @@ def _has_own_class(run: RunConfig, files: _SourceFiles, content: dict[str, Any])
         and files.read_json(CONFIG_FILE_NAME).get("model_type") in model_types
         and (not is_llama_class or bool(content["model"].get("byte_fallback")))
     )
-
-
-def _get_class_defaults(name: str, content: dict[str, Any]) -> dict[str, str]:
-    """Return the defaults of a tokenizer class, or of a model type's, that apply to `content`."""
-    key = name.removesuffix("Fast").removesuffix("Tokenizer").lower().replace("qwen3", "qwen2")
-    added_tokens = {token["content"] for token in content["added_tokens"]}
-    return {
-        setting: value
-        for setting, value in _CLASS_DEFAULTS.get(key, {}).items()
-        if value in added_tokens or not setting.endswith("_token")
-    }
 
 
 def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bool:
