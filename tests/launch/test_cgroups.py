@@ -1,6 +1,7 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from burstmesh.launch import cgroups, pilot
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
 from burstmesh.launch.host_plan import PILOT_BYTES
+from tests.support.custom_models import requires_cgroups
 
 
 def test_group_is_kept_while_its_owner_lives_whatever_its_process_id(tmp_path, monkeypatch):
@@ -80,6 +82,25 @@ def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
     write_files(tmp_path, {"memory.max": 2 << 30, "memory.stat": f"anon {2 * PILOT_BYTES}"})
     monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
     assert pilot._read_available_bytes() + pilot._read_available_bytes() <= 2 << 30
+
+
+@requires_cgroups
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="only the owner's launcher kills them"
+)
+def test_the_next_owner_kills_the_processes_of_a_dead_owners_workers():
+    parent = cgroups.get_own_cgroup().create_owned_child()
+    dead_owner = parent.create_owned_child()
+    worker_cgroup = dead_owner.create_child("worker-a")
+    child = subprocess.Popen(["sleep", "600"], preexec_fn=worker_cgroup.enter)
+    try:
+        dead_owner._locks.close()
+        parent.create_owned_child().remove()
+        child.wait(2)
+    finally:
+        child.kill()
+        child.wait()
+        parent.remove()
 
 
 def test_mount_points_may_have_any_name(tmp_path, monkeypatch):
