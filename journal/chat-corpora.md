@@ -25,24 +25,67 @@ because an older run must be able to rebuild its manifest with the same digest.
 
 ## Finding the answers
 
-Searching for a message's text fails when a template trims it, or a prompt quotes it. Rendering each prefix of the conversation needs two
-renderings for each answer: 11.7 s for 69,719 conversations. So that is done once for each sequence of roles, with placeholders, and counts
-only if filling them in reproduces the real rendering: 5.5 s (one run each). On 2,000 conversations, ids and masks equalled those of transformers
-with generation tags added to the template. Forty steps of SmolLM2-135M on 600 generated chats gave an export that answers and stops in `pipeline`.
+Searching for a message's text fails when a template trims it, or a prompt quotes it. Commit 4aa466f6 compared renderings of prefixes, cached the
+result for each sequence of roles, and searched for the end of each content to detect omissions. Nothing checked the result, and testers (models)
+found over 20 ways in which it was wrong.
 
-## What a template omits
+Now each record is rendered as it is, and again with noncharacters around each of its texts. If the second rendering without them equals the first,
+they show where every text is, whether it is whole, and whose text lies in a span. The generation prompt gives an answer's start. Its ending is what
+follows its text whether or not the conversation continues. Then each span is checked: all texts of its answer, no other text, and an end token's id.
 
-The first check looked for the end of each message's content in the rendered text. It missed tool calls, which SmolLM2's template ignores, so
-they became empty answers as targets. It also missed a short message whose text occurs elsewhere. Searching for a call's text would fail too,
-since templates encode it in many ways. So a value now counts as omitted if another value gives the same text. For contents, one rendering
-with placeholders for each sequence of roles spares that second rendering.
+| Option or first attempt | Result |
+|---|---|
+| Placeholders instead of contents | Not built. Templates branch on contents, as on `</think>` or `/no_think` |
+| One altered rendering for each value | Quadratic, and blind to a text that is rendered in part. Kept only for numbers, booleans and empty messages, which can have no mark |
+| Marks around a whole content | A template that cuts at `</think>` loses one. So the strings that the template's code looks for stay outside the marks |
+| Marks in names | Templates compare names and messages, and test lengths. Marked strings compare and count as their plain text |
+| Comparing only the text of the two renderings | Two LFM templates moved a tag under the marks, with equal text. The tags are compared too |
+| Ending at the first end token | Lost the second token of Inkling's ending. Adjacent tokens count if they do not depend on what follows |
+| Locating an empty answer by its neighbors | Failed the property test. It is where the text differs from one in which it has content |
+| Every token that ends an answer as a stop token | gpt-oss ends earlier answers with the token that also ends its reasoning. Such a token is left out |
+
+### Real templates
+
+The 220 templates of trl 1.21.1, 125 of them with tags, each with 15 forms of record and a byte tokenizer that has the template's special tokens.
+Right means the ids of transformers 5.27, its mask if there are tags, every answer's text in the targets, and no other message's. A model also read
+the distinct targets of seven forms with the templates that are not trl's training variants.
+
+| | Right | Refused; transformers fails or loses text too | Other refusals | Wrong |
+|---|---|---|---|---|
+| Commit 4aa466f6, all 3,300 | 2,537 | 359 | 197 | 207 |
+| **Now, all 3,300** | 2,613 | 493 | 194 | **0** |
+| Now, two turns of text | 202 | 8 | 10 | 0 |
+| Now, a tool call in the OpenAI form (4aa466f6: 35 right, 21 wrong) | 134 | 76 | 10 | 0 |
+
+Of the 194, 150 are GLM's 10 untagged templates, which end the last answer with no token; their tagged variants work. The others merge consecutive answers,
+put an answer's text after the tool's result or its reasoning outside the tags, omit the tools, or have no generation prompt for a first answer.
+Ten harder forms gave 1,545 right, 655 refused and none wrong.
+
+With SmolLM2-135M-Instruct, 3,000 conversations, of which a third begin with an answer, had the ids and masks of transformers' generic class. Its
+`AutoTokenizer` ignores the digit splitting of that `tokenizer.json`, and gave other ids for 103 of them; `prepare` follows the file, as an export does.
+
+### Cost of the checks
+
+CPU seconds of `prepare --threads 3`, alternately, on a machine under full load. The token files were equal.
+
+| Conversations | Commit 4aa466f6 | Now | Ratio of the medians |
+|---|---|---|---|
+| 40,000 of 1 to 3 turns, 70 characters a message | 21.8, 24.2, 21.8 | 38.8, 34.7, 40.4 | 1.8 |
+| 8,000 of 1 to 3 turns, 600 characters | 15.6, 19.1, 18.8 | 23.2, 23.9, 23.4 | 1.2 |
+| 300 of 50 turns, 200 characters | 9.2, 9.7, 8.4 | 18.9, 20.3, 20.3 | 2.2 |
+
+The added time is on the reading thread, so the wall time grew 2.4, 1.3 and 2.6 times. Each answer needs a rendering of the messages before it.
+
+There is one encoder. A repeated command tokenizes the chats of format 4 again, and accepts them only if the files are equal.
+
+## Parquet
 
 A Parquet struct has the fields of all rows, so calls gained other calls' arguments as nulls. The reader now drops null fields by the column's
 type. Dropping every null would also have changed JSON Lines, where a null argument is deliberate.
 
 ## Rate
 
-The same characters as one `text` field, and as messages, in three alternating runs:
+Before those checks, the same characters as one `text` field, and as messages, in three alternating runs:
 
 | Records | Plain text | Chats | Rate by records | Rate by tokens |
 |---|---|---|---|---|
