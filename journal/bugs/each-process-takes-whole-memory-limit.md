@@ -6,5 +6,5 @@
 - **Fix:** the check follows the subtraction. `local` tells its peers how many peers and workers share the limit. Pilots and commands subtract the memory of their cgroups that cannot be evicted.
   `memory.high` limits budgets, but does not count as a worker's cap.
 - **Open:** pilots that start together see none of each other's memory. Dividing the limit needs a way to find the others, and a first pilot that gives up its caches for a later one; neither was built.
-- **Cost:** some starts that worked in a tight limit are refused. `--peer-memory` still sets a budget without subtracting workers.
+- **Cost:** some starts that worked in a tight limit are refused, and `doctor` reports them as errors instead of warnings. `--peer-memory` still sets a budget without subtracting workers.
 - **Tests:** `test_the_default_budget_leaves_room_for_the_local_workers`, `test_the_peers_of_a_local_mesh_divide_one_limit`, and `tests/launch/test_cgroups.py`.

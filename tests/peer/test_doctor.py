@@ -24,7 +24,7 @@ def test_faults_of_the_machine_are_all_reported(deployment, tmp_path):
     assert f"set `corpus` to this lab's copy of {tmp_path}/corpus/" in lines["error    corpus"]
     assert "[launcher]" in lines["error    caps"]
     assert "raise storage.keep_interval_steps" in lines["error    disk"]
-    assert "lower pool.workers" in lines["warning  memory"]
+    assert "lower pool.workers" in lines["error    memory"]
 
     path.write_text(text.replace('# corpus = "/data/corpus"', 'corpus = "../../moved"'))
     assert list_errors(directory).keys() <= {"disk"}

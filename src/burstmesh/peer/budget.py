@@ -185,10 +185,11 @@ class PeerBudget:
         running_bytes = self._peer_count * memory.min_budget_bytes + worker_bytes
         if limit_bytes < (needed_bytes := max(running_bytes, self._peer_count * min_bytes)):
             peers = "the peer" if self._peer_count == 1 else f"{self._peer_count} peers"
+            settings = "pool.workers" if self._peer_count == 1 else "--peers or --workers"
             raise InputError(
                 f"the memory limit of {format_size(limit_bytes)} is too small: for {peers} and "
                 f"{self._worker_count} local workers, {subject} needs at least "
-                f"{math.ceil(needed_bytes / (1 << 20))}MiB; run fewer, or raise the cgroup's limit"
+                f"{math.ceil(needed_bytes / (1 << 20))}MiB; lower {settings}, or add memory"
             )
         return ModelSizing(plan, memory, (limit_bytes - worker_bytes) // self._peer_count)
 
