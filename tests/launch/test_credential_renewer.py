@@ -86,6 +86,16 @@ def test_revoked_credential_is_not_renewed(tmp_path):
     assert os.listdir(tmp_path) == ["credential"]
 
 
+@pytest.mark.parametrize("revocations", [Revocations(generation=7), Revocations(fork_ids=("a",))])
+def test_credential_of_another_generation_or_fork_is_not_renewed(tmp_path, revocations):
+    with pytest.raises(InputError, match="is revoked"):
+        create_renewer(tmp_path).renew_if_due(time.time() + HOUR_S, revocations)
+    assert os.listdir(tmp_path) == ["credential"]
+    token = issue_worker_token(MEMBER, "pilot", LIFETIME_S, 7, is_renewable=True, fork_id="a")
+    create_renewer(tmp_path, token=token).renew_if_due(time.time() + HOUR_S, revocations)
+    assert (tmp_path / "published").exists()
+
+
 @pytest.mark.parametrize(
     ("command", "expected"),
     [(("sh", "-c", "cat >&2; exit 3"), "status 3: CREDENTIAL$"), (("./absent",), "cannot run")],

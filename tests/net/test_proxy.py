@@ -3,9 +3,10 @@
 import pytest
 
 from burstmesh.errors import InputError
+from burstmesh.net.proxy import open_proxy_connection
 from burstmesh.net.transport import Transport
 from tests.net.nodes import CREDENTIALS, PROTOCOL, Node, Note, create_worker, run_on_loop
-from tests.support.connect_proxy import serve_proxy
+from tests.support.connect_proxy import ConnectHandler, serve_proxy
 from tests.support.links import wait_until
 
 ADDRESS = "b.invalid:443"
@@ -55,3 +56,11 @@ def test_invalid_url_is_refused_without_its_password(monkeypatch, url):
     with pytest.raises(InputError, match="BURSTMESH_PROXY: expected http://") as error:
         Transport(CREDENTIALS["a"])
     assert "secret" not in str(error.value)
+
+
+@run_on_loop
+async def test_reason_phrase_of_the_proxy_is_escaped(monkeypatch):
+    monkeypatch.setitem(ConnectHandler.responses, 403, ("H\xf4te \x1b[0m", ""))
+    with serve_proxy({}) as proxy, pytest.raises(ConnectionError, match="403 H") as error:
+        await open_proxy_connection(proxy.url, ADDRESS)
+    assert str(error.value).isascii() and str(error.value).isprintable()

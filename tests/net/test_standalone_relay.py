@@ -7,12 +7,15 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from burstmesh.config.members import Member, format_members, load_members
+from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
 from burstmesh.net.relay_founders import SignedFounders, send_founders, sign_founders
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.standalone_relay import StandaloneRelay
 from tests.net.nodes import run_on_loop
 from tests.net.test_relay import RelayNode
 from tests.support.deployment import reserve_address
+from tests.support.guests import create_version_2_member
 from tests.support.links import wait_until
 
 
@@ -78,3 +81,32 @@ async def test_only_the_inviters_signature_adds_founders_and_only_once(tmp_path)
     await send_founders(address, SignedFounders(others, later_signature))
     assert load_members(tmp_path / "members.toml") == founders
     assert not task.done()
+
+
+@run_on_loop
+async def test_report_with_a_malformed_certificate_closes_only_its_link(tmp_path):
+    task, address, (a, b, c) = start_relay(tmp_path, "abc")
+    link = await a.dial_member("b")
+    await wait_until(lambda: c.client.is_registered(address))
+    c.client.set_members([a.member, b.member, c.member, create_version_2_member("d")], 5)
+    await wait_until(lambda: c.client.errors or task.done())
+    assert link.is_open and not task.done()
+
+
+@run_on_loop
+async def test_relay_forwards_on_a_full_disk_and_repeats_its_write(tmp_path, monkeypatch):
+    def replace_unless_full(path, content):
+        if is_full:
+            failed_contents.add(content)
+            raise InputError(f"{path}: No space left on device")
+        replace_file(path, content)
+
+    is_full, failed_contents = True, set()
+    monkeypatch.setattr("burstmesh.net.standalone_relay.replace_file", replace_unless_full)
+    task, _, (a, b, _) = start_relay(tmp_path, "abc")
+    for node in (a, b):
+        node.client.set_members((a.member, b.member), 5)
+    await wait_until(lambda: len(failed_contents) == 2 or task.done())
+    assert not task.done() and (await a.dial_member("b")).is_open
+    is_full = False
+    await wait_until(lambda: len(load_members(tmp_path / "members.toml")) == 2)

@@ -1,6 +1,7 @@
 """The invitations that a lab has issued. They hold no secret."""
 
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, Member, load_members
@@ -29,6 +30,11 @@ class Invitation(Section, frozen=True, kw_only=True):
     @property
     def is_expired(self) -> bool:
         return time.time() > self.expiry_time
+
+    def is_used_by(self, members: Iterable[Member]) -> bool:
+        """Return whether the key that has used the token is that of one of `members`."""
+        used = self.redemption
+        return bool(used and any(m.has_certificate(used.member.certificate) for m in members))
 
     def check_redemption(self, redemption: Redemption) -> None:
         """Accept the first redemption before the expiry, and any repetition of that one."""

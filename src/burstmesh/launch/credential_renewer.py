@@ -18,7 +18,11 @@ from burstmesh.launch.environment import filter_environment
 from burstmesh.launch.pilot_credential import PilotCredential
 from burstmesh.launch.supervisor import OUTPUT_TAIL_BYTES
 from burstmesh.net.credential import Credential, Revocations, format_token
-from burstmesh.net.identity import get_renewal_lifetime, renew_worker_certificate
+from burstmesh.net.identity import (
+    get_renewal_lifetime,
+    get_revocation_attributes,
+    renew_worker_certificate,
+)
 from burstmesh.net.transport import RENEWAL_THRESHOLD
 from burstmesh.runtime import Runtime
 
@@ -67,9 +71,9 @@ class CredentialRenewer:
         self._check_issuer(certificate)
         if not lifetime_s:
             raise InputError(f"{self._path} was issued with --no-renew")
-        if digest in revocations.digests:
-            raise InputError(f"{self._path} is revoked")
         der = ssl.PEM_cert_to_DER_cert(certificate)
+        if revocations.includes_certificate(der, get_revocation_attributes(certificate)):
+            raise InputError(f"{self._path} is revoked")
         credential.add_renewal(renew_worker_certificate(self._member, der, now + lifetime_s))
         credential.synchronize_files()
         if self._publish_command:

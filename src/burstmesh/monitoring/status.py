@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, TypeAlias
 
 import msgspec
 
@@ -20,6 +21,8 @@ SOCKET_NAME = "status.sock"
 TIMEOUT_S = 10.0
 
 PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
+
+logger = logging.getLogger(__name__)
 
 
 class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -142,6 +145,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
         return self.approvals.has_latest_members and 2 * reachable_count > len(self.members)
 
 
+_Reply: TypeAlias = PeerStatus | str | list[str]
+
+
 class PeerFoundingError(InputError):
     """The peer is running, but waits for the final list of founders."""
 
@@ -149,10 +155,15 @@ class PeerFoundingError(InputError):
 def serve_status(
     peer_directory: Path, get_status: Callable[[], PeerStatus | str]
 ) -> contextlib.AbstractAsyncContextManager[None]:
-    """A text stands for a peer that waits for founders, and names them."""
+    """A text stands for a peer that waits for founders, and names them. A list holds an error."""
 
     def send_status(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        writer.write(msgspec.json.encode(get_status()))
+        try:
+            reply = msgspec.json.encode(get_status())
+        except Exception as error:  # The request changes no training state.
+            logger.exception("cannot report the status")
+            reply = msgspec.json.encode([ascii(error)[:1000]])
+        writer.write(reply)
         writer.close()
 
     return serve_socket(peer_directory / SOCKET_NAME, send_status)
@@ -165,9 +176,11 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
         connection.makefile("rb") as stream,
     ):
         try:
-            status: PeerStatus | str = msgspec.json.decode(stream.read(), type=PeerStatus | str)
+            status: _Reply = msgspec.json.decode(stream.read(), type=_Reply)
         except msgspec.DecodeError:  # The peer has ended during its reply.
             raise EOFError from None
     if isinstance(status, str):
         raise PeerFoundingError(f"the peer in {peer_directory} has no step yet. {status}")
+    if isinstance(status, list):
+        raise InputError(f"the peer in {peer_directory} cannot report its status: {status[0]}")
     return status

@@ -10,7 +10,7 @@ import numpy as np
 
 from burstmesh.memory import has_spill_files
 from burstmesh.net import sockets
-from burstmesh.net.credential import Revocations, get_fork_label, list_credential_digests
+from burstmesh.net.credential import Revocations
 from burstmesh.net.frames import FrameParser, WireProtocol
 from burstmesh.net.short_calls import RecordCipher, receive_bytes, send_bytes, write_all
 from burstmesh.runtime import Buffer
@@ -51,18 +51,10 @@ class RemoteCertificate(NamedTuple):
 
     def is_revoked(self, revocations: Revocations) -> bool:
         """For a worker's certificate."""
-        generation = int(self.subject.get("generationQualifier", 0))
-        digests = list_credential_digests(self.der, self.subject.get("serialNumber"))
-        return (
-            revocations.generation not in (0, generation)
-            or not revocations.digests.isdisjoint(digests)
-            or self.is_of_other_fork(revocations)
-        )
+        return revocations.includes_certificate(self.der, self.subject)
 
     def is_of_other_fork(self, revocations: Revocations) -> bool:
-        """The certificate of an earlier release names no fork."""
-        label, fork_ids = self.subject.get("organizationalUnitName"), revocations.fork_ids
-        return fork_ids is not None and label not in (None, *map(get_fork_label, fork_ids))
+        return revocations.is_of_other_fork(self.subject)
 
 
 class Connection:

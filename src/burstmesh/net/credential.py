@@ -4,7 +4,7 @@ import base64
 import hashlib
 import os
 import ssl
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Literal, TypeAlias
 
@@ -43,6 +43,21 @@ class Revocations(msgspec.Struct, frozen=True, tag=True):
     """A credential is revoked if this has one of its `list_credential_digests`."""
     fork_ids: tuple[str, ...] | None = None
     """Those of the peer's run and its ancestors, once known. Other forks have the same key."""
+
+    def includes_certificate(self, der: bytes, subject: Mapping[str, str]) -> bool:
+        """`subject` has the attributes of a worker's certificate, by OpenSSL's long names."""
+        generation = int(subject.get("generationQualifier", 0))
+        digests = list_credential_digests(der, subject.get("serialNumber"))
+        return (
+            self.generation not in (0, generation)
+            or not self.digests.isdisjoint(digests)
+            or self.is_of_other_fork(subject)
+        )
+
+    def is_of_other_fork(self, subject: Mapping[str, str]) -> bool:
+        """The certificate of an earlier release names no fork."""
+        label, fork_ids = subject.get("organizationalUnitName"), self.fork_ids
+        return fork_ids is not None and label not in (None, *map(get_fork_label, fork_ids))
 
 
 class Renewal(msgspec.Struct, frozen=True, tag=True):

@@ -104,6 +104,17 @@ def get_credential_digest(certificate: str) -> str:
     return serial_number or get_certificate_digest(certificate)
 
 
+def get_revocation_attributes(certificate: str) -> dict[str, str]:
+    """Return the `subject` of a worker's `certificate` for `Revocations.includes_certificate`."""
+    oids = {
+        "generationQualifier": NameOID.GENERATION_QUALIFIER,
+        "serialNumber": NameOID.SERIAL_NUMBER,
+        "organizationalUnitName": NameOID.ORGANIZATIONAL_UNIT_NAME,
+    }
+    values = {name: _get_subject_attribute(certificate, oid) for name, oid in oids.items()}
+    return {name: value for name, value in values.items() if value}
+
+
 def get_certificate_expiry(certificate: str) -> datetime:
     return x509.load_pem_x509_certificate(certificate.encode()).not_valid_after_utc
 

@@ -37,4 +37,5 @@ async def open_proxy_connection(proxy_url: str, address: str) -> socket.socket:
     try:
         return await Proxy.from_url(proxy_url).connect(*parse_address(address))
     except (OSError, ValueError, ProxyError) as error:
-        raise ConnectionError(f"through {PROXY_VARIABLE}: {error}") from None
+        # A proxy's reply can hold escape sequences, and bytes that are not UTF-8.
+        raise ConnectionError(f"through {PROXY_VARIABLE}: {ascii(str(error))[1:-1]}") from None

@@ -1,7 +1,9 @@
 """A relay on a host that is no member. Its directory holds two member lists, and no secret."""
 
+import asyncio
 import logging
 import math
+import os
 from pathlib import Path
 from typing import NoReturn
 
@@ -26,6 +28,8 @@ from burstmesh.net.relay_protocol import MemberList, create_relay_protocol, get_
 from burstmesh.net.relay_server import RelayServer
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
+
+WRITE_RETRY_DELAY_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +59,9 @@ class StandaloneRelay:
             load_membership_step(self._members_path), load_members(self._members_path)
         )
         self._reports: dict[str, MemberList] = {}
+        self._write_retry: asyncio.TimerHandle | None = None
+        if not os.access(directory, os.W_OK):
+            raise InputError(f"{directory} is not writable, so the relay cannot save its members")
 
     async def serve(self, runtime: AsyncioRuntime, listen_address: str) -> NoReturn:
         # TLS requires a key of the server, but no member verifies this one.
@@ -62,7 +69,7 @@ class StandaloneRelay:
         try:
             self._server = RelayServer(self._transport, self._protocol, self._handle_member_list)
             port = self._transport.listen(listen_address)
-            self._adopt_members(self._member_list)  # A read-only directory fails now.
+            self._adopt_members(self._member_list)
             self._pin_members()
             logger.info("the relay listens on port %d", port)
             if len(members := self._member_list.members) == 1:
@@ -89,7 +96,7 @@ class StandaloneRelay:
             check_members(report.members)
             for member in report.members:
                 get_subject_id(member.certificate)
-        except (InputError, ValueError) as error:
+        except Exception as error:  # `cryptography` raises several types for a certificate.
             raise ProtocolError(str(error)) from None
         self._reports[key_name] = report
         quorum = min(len(members), max(2, math.ceil(len(members) / 2)))
@@ -99,8 +106,8 @@ class StandaloneRelay:
 
     def _adopt_members(self, member_list: MemberList) -> None:
         members, step = member_list.members, member_list.membership_step
-        replace_file(self._members_path, format_members(members, step).encode())
         self._member_list = member_list
+        self._save_members()
         if len(members) > 1:
             self._server.set_guests(None, ())
         self._reports = {
@@ -109,6 +116,20 @@ class StandaloneRelay:
             if key_name in map(get_key_name, members) and report.membership_step >= step
         }
         logger.info("the members of step %d are %s", step, ", ".join(m.name for m in members))
+
+    def _save_members(self) -> None:
+        """The relay forwards with the list in its memory while its disk refuses the write."""
+        members, step = self._member_list.members, self._member_list.membership_step
+        if previous_retry := self._write_retry:
+            previous_retry.cancel()
+        try:
+            replace_file(self._members_path, format_members(members, step).encode())
+            self._write_retry = None
+        except InputError as error:
+            if not previous_retry:
+                logger.error("cannot save the members, and retrying: %s", error)
+            loop = asyncio.get_running_loop()
+            self._write_retry = loop.call_later(WRITE_RETRY_DELAY_S, self._save_members)
 
     def _pin_members(self) -> None:
         """OpenSSL finds a trusted certificate by its subject, so an adopted one has precedence."""

@@ -1,7 +1,7 @@
-"""One empty file in /dev/shm for each token that is neither used nor withdrawn.
+"""One empty file in /dev/shm for each token that is not withdrawn. It names the key that used it.
 
-No backup includes them, so a restored invitations.toml revives no token. An unused token without
-its marker is suspended until its operator resumes it.
+No backup includes them, so a restored invitations.toml revives no token and no key. An invitation
+without its marker is suspended until its operator resumes it.
 """
 
 import contextlib
@@ -23,15 +23,23 @@ def create_marker(invitation: Invitation) -> None:
         path.touch()
 
 
-def remove_marker(invitation: Invitation) -> None:
+def remove_marker(invitation: Invitation, keeps_current: bool = False) -> None:
+    """Also remove those of the token's other states, which a backup may hold."""
     if get_directory_inode():
-        with report_errors(str(path := _get_marker_path(invitation))):
-            path.unlink(missing_ok=True)
+        current_path = _get_marker_path(invitation)
+        with report_errors(str(current_path)):
+            for path in current_path.parent.glob(f"{current_path.stem}*"):
+                if not (keeps_current and path == current_path):
+                    path.unlink(missing_ok=True)
 
 
 def is_suspended(invitation: Invitation) -> bool:
-    has_marker = get_directory_inode() and os.path.exists(_get_marker_path(invitation))
-    return not (has_marker or invitation.redemption or invitation.is_expired)
+    return not (_has_marker(invitation) or (invitation.is_expired and not invitation.redemption))
+
+
+def is_unused(invitation: Invitation) -> bool:
+    """Return False also if a key may have used the token after a backup of `invitation`."""
+    return not invitation.redemption and _has_marker(invitation)
 
 
 def get_directory_inode() -> int | None:
@@ -42,6 +50,12 @@ def get_directory_inode() -> int | None:
     return None
 
 
+def _has_marker(invitation: Invitation) -> bool:
+    return bool(get_directory_inode()) and os.path.exists(_get_marker_path(invitation))
+
+
 def _get_marker_path(invitation: Invitation) -> Path:
     name = get_certificate_digest(invitation.guest_certificate)
+    if invitation.redemption:
+        name += f".{get_certificate_digest(invitation.redemption.member.certificate)}"
     return get_user_directory() / _DIRECTORY_NAME / name

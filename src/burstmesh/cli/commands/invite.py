@@ -1,11 +1,15 @@
 """The `invite` command."""
 
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, redirect_stdout
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from burstmesh.cli.arguments import PeerDirectory
+from burstmesh.config.approvals import MemberApproval
 from burstmesh.errors import InputError
 
 MAX_LIFETIME_HOURS = 24 * 31
@@ -28,16 +32,10 @@ def invite_lab(
     ] = False,
 ) -> None:
     """Print a secret token with which one lab runs `burstmesh join`, while this lab's peer runs."""
-    from burstmesh.cli.withdrawal import confirm_withdrawal
     from burstmesh.directory.invitations import accepts_founders
     from burstmesh.net.invitation import format_invitation_token
     from burstmesh.peer.control.client import submit_request
-    from burstmesh.peer.control.requests import (
-        ResumeInvitations,
-        SaveInvitation,
-        find_guest_approval,
-    )
-    from burstmesh.peer.control.store import DecisionStore
+    from burstmesh.peer.control.requests import ResumeInvitations, SaveInvitation
     from burstmesh.peer.joining.admission import issue_token
 
     if resumes and withdraws:
@@ -49,17 +47,17 @@ def invite_lab(
     if name is None:
         raise InputError("NAME is missing; only --resume can omit it")
     if withdraws:
-        approval = find_guest_approval(DecisionStore(peer_directory), name)
-        submit_request(peer_directory, SaveInvitation(name, None))
+        with _confirm_token_end(peer_directory, name, is_replaced=False):
+            submit_request(peer_directory, SaveInvitation(name, None))
         print(f"withdrawn: the invitation of {name}")
-        if approval:
-            confirm_withdrawal(peer_directory, approval)
         return
     if not 0 < lifetime_hours <= MAX_LIFETIME_HOURS:
         raise InputError(
             f"--lifetime-hours {lifetime_hours:g} must be above 0 and at most {MAX_LIFETIME_HOURS}"
         )
-    print(format_invitation_token(issue_token(peer_directory, name, 3600 * lifetime_hours)))
+    with redirect_stdout(sys.stderr), _confirm_token_end(peer_directory, name, is_replaced=True):
+        token = issue_token(peer_directory, name, 3600 * lifetime_hours)
+    print(format_invitation_token(token))
     note = f"A majority must then approve {name}."
     if accepts_founders(peer_directory):
         note = "Invite every founder first: the run starts once all invited labs have joined."
@@ -68,3 +66,69 @@ def invite_lab(
         f"`burstmesh join TOKEN --dir DIR`, while this lab's peer runs. {note}",
         file=sys.stderr,
     )
+
+
+@contextmanager
+def _confirm_token_end(directory: Path, name: str, is_replaced: bool) -> Iterator[None]:
+    """The block ends the token for `name`. Raise InputError if that is too late for its key."""
+    from burstmesh.cli.withdrawal import confirm_withdrawal
+    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.directory.invitations import accepts_founders, load_invitations
+    from burstmesh.peer.control.requests import adds_member
+    from burstmesh.peer.control.store import DecisionStore
+    from burstmesh.peer.token_markers import is_unused
+
+    earlier_approval, invitation = (
+        load_member_approval(directory),
+        load_invitations(directory).get(name),
+    )
+    was_unused = not invitation or is_unused(invitation)
+    members = () if accepts_founders(directory) else DecisionStore(directory).get_membership()[1]
+    yield
+    approval = load_member_approval(directory)
+    if (
+        members
+        and approval
+        and approval != earlier_approval
+        and adds_member(approval, members, name)
+    ):
+        confirm_withdrawal(directory, approval, is_replaced)
+    elif members and not was_unused:
+        _confirm_absence(directory, name)
+
+
+def _confirm_absence(directory: Path, name: str) -> None:
+    """A restored directory learns only from the members that it has approved the key of `name`."""
+    from burstmesh.cli.withdrawal import (
+        CONFIRMATION_TIMEOUT_S,
+        confirm_withdrawal,
+        submit_withdrawal,
+    )
+    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.directory.pending_changes import read_pending_changes
+    from burstmesh.peer.control.client import submit_request
+    from burstmesh.peer.control.requests import (
+        ConfirmApprovals,
+        adds_member,
+        describe_late_withdrawal,
+    )
+
+    request = ConfirmApprovals(is_optional=True, timeout_s=CONFIRMATION_TIMEOUT_S)
+    if not (status := submit_request(directory, request).status):
+        print(
+            f"The peer is not running, or reaches no majority, so it cannot tell whether {name} "
+            f"has been approved. If {directory} is from a backup, repeat this command once it does."
+        )
+        return
+    _, members, changes = read_pending_changes(directory)
+    digests = {
+        change.digest
+        for change in changes
+        if isinstance(change.approval, MemberApproval)
+        and adds_member(change.approval, members, name)
+    }
+    approval = load_member_approval(directory)
+    if approval and not approval.is_withdrawn and approval.digest in digests:
+        confirm_withdrawal(directory, submit_withdrawal(directory, approval))
+    elif digests & {*status.approvals.proposed_digests} or any(m.name == name for m in members):
+        raise InputError(describe_late_withdrawal(name))

@@ -121,17 +121,32 @@ def _load_certificate(path: Path, name: str) -> str:
 
 
 def _find_joined_lab(peer_directory: Path, name: str) -> Member:
+    """The ledger lacks this lab's own guest only if another change was pending at its `join`."""
     from burstmesh.directory.invitations import load_invitations
+    from burstmesh.directory.members import is_removed_member
     from burstmesh.directory.pending_changes import read_pending_changes
+    from burstmesh.peer.token_markers import is_suspended
 
-    if (invitation := load_invitations(peer_directory).get(name)) and invitation.redemption:
-        return invitation.redemption.member
     approvals = [change.approval for change in read_pending_changes(peer_directory).changes]
     lists = [approval.members for approval in approvals if isinstance(approval, MemberApproval)]
-    if len(candidates := {m for members in lists for m in members if m.name == name}) != 1:
+    candidates = {member for members in lists for member in members if member.name == name}
+    invitation, advice = load_invitations(peer_directory).get(name), ""
+    guest = invitation.redemption.member if invitation and invitation.redemption else None
+    if invitation and guest and not is_removed_member(peer_directory, guest.certificate):
+        if is_suspended(invitation):
+            advice = f"; this lab's token for {name} is suspended until `burstmesh invite --resume`"
+        elif all(member.has_certificate(guest.certificate) for member in candidates):
+            return guest
+        else:
+            raise InputError(
+                f"a pending change adds {name!r} with another key than the one that has used this "
+                "lab's token; see `burstmesh amend --pending`, and use `invite --withdraw` or "
+                "give --certificate"
+            )
+    if len(candidates) != 1:
         raise InputError(
             f"{len(candidates)} pending changes add {name!r}; see `burstmesh amend --pending`, or "
-            "give --certificate"
+            f"give --certificate{advice}"
         )
     return candidates.pop()
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.amendments import MAX_LIST_BYTES
 from burstmesh.config.approvals import ApprovalSet, MemberApproval, get_approver_id
-from burstmesh.config.members import check_members, check_new_members
+from burstmesh.config.members import Member, check_members, check_new_members
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import (
     JOINED_DIGEST_FILE_NAME,
@@ -28,7 +28,6 @@ from burstmesh.directory.invitations import (
     list_joined_founders,
     load_invitations,
 )
-from burstmesh.directory.members import read_membership
 from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
@@ -36,7 +35,7 @@ from burstmesh.net import revocation_file
 from burstmesh.net.credential import Credential
 from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.peer.control.store import DecisionStore
-from burstmesh.peer.token_markers import create_marker, is_suspended, remove_marker
+from burstmesh.peer.token_markers import create_marker, is_suspended, is_unused, remove_marker
 from burstmesh.version import get_version
 
 SOCKET_NAME = "control.sock"
@@ -152,26 +151,45 @@ class ReadmitHost(Request, frozen=True):
 class SaveInvitation(Request, frozen=True):
     name: str
     invitation: Invitation | None
-    """None withdraws it. Either way, this lab's approval of the previous token's key ends."""
+    """None withdraws it. Either way, this lab's approval of a new member `name` ends."""
 
     def apply_to(self, store: DecisionStore) -> None:
         invitations = load_invitations(store.directory)
-        previous = invitations.get(self.name)
-        if not self.invitation:
-            if not invitations.pop(self.name, None):
-                raise InputError(f"{store.directory} has no invitation for {self.name!r}")
-        elif self.invitation.is_for_founder and not accepts_founders(store.directory):
-            raise InputError("the run has started meanwhile; repeat this command")
-        elif len(invitations := invitations | {self.name: self.invitation}) > MAX_GUEST_COUNT:
-            raise InputError(
-                f"{MAX_GUEST_COUNT} invitations are the most; remove one with `invite --withdraw`"
-            )
+        is_founding = accepts_founders(store.directory)
+        previous = invitations.pop(self.name, None)
+        step, members = (0, ()) if is_founding else store.get_membership()
+        if any(member.name == self.name for member in members) and (
+            self.invitation or not previous or previous.is_used_by(members)
+        ):
+            raise InputError(describe_late_withdrawal(self.name))
+        approval = store.get_approvals().get_decisions(load_own_member(store.directory))[1]
+        withdrawal = None
+        if approval and not approval.is_withdrawn and approval.membership_step >= step:
+            if adds_member(approval, members, self.name):
+                withdrawal = replace(approval, is_withdrawn=True)
+        elif not (is_founding or store.has_current_approvals()) and (
+            not is_unused(previous) if previous else self.invitation
+        ):
+            # This supersedes an approval that a restored directory lacks, and the members hold.
+            withdrawal = MemberApproval(membership_step=step, members=members, is_withdrawn=True)
+        if self.invitation:
+            if self.invitation.is_for_founder and not is_founding:
+                raise InputError("the run has started meanwhile; repeat this command")
+            if len(invitations) >= MAX_GUEST_COUNT:
+                invitations = {n: i for n, i in invitations.items() if not i.is_used_by(members)}
+            if len(invitations) >= MAX_GUEST_COUNT:
+                raise InputError(
+                    f"{MAX_GUEST_COUNT} invitations are the most; remove one with "
+                    "`invite --withdraw`"
+                )
+            invitations[self.name] = self.invitation
+        elif not (previous or withdrawal):
+            raise InputError(f"{store.directory} has no invitation for {self.name!r}")
         if previous:
             remove_marker(previous)
         if self.invitation:
             create_marker(self.invitation)
-        if approval := find_guest_approval(store, self.name):
-            withdrawal = replace(approval, is_withdrawn=True)
+        if withdrawal:
             store.add_approvals(create_decision(store.directory, withdrawal))
         store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
 
@@ -187,6 +205,7 @@ class ResumeInvitations(Request, frozen=True):
             suffix = f" for {self.name!r}" if self.name else ""
             raise InputError(f"{store.directory} has no suspended token{suffix}")
         for invitation in suspended:
+            remove_marker(invitation)
             create_marker(invitation)
 
 
@@ -210,6 +229,7 @@ class RedeemInvitation(Request, frozen=True):
             relays = load_peer_config(directory).relays
             check_new_members([*list_joined_founders(directory), member], relays=relays)
         invitations[member.name] = replace(invitation, redemption=self.redemption)
+        create_marker(invitations[member.name])
         store.write_file(directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
         known = store.get_approvals().members
         if self.decision and not any(
@@ -232,16 +252,15 @@ AnyRequest: TypeAlias = (
 )
 
 
-def find_guest_approval(store: DecisionStore, name: str) -> MemberApproval | None:
-    """Return this lab's outstanding approval that adds the key which used the token for `name`."""
-    invitation = load_invitations(store.directory).get(name)
-    member = invitation and invitation.redemption and invitation.redemption.member
-    approval = store.get_approvals().get_decisions(load_own_member(store.directory))[1]
-    if not approval or member not in approval.members:
-        return None
-    step, members = read_membership(store.directory)
+def adds_member(approval: MemberApproval, members: tuple[Member, ...], name: str) -> bool:
+    """Return whether `approval` adds `name` to `members`, with any key and any address."""
+    return name in {m.name for m in approval.members} - {m.name for m in members}
+
+
+def describe_late_withdrawal(name: str) -> str:
     return (
-        approval if approval.is_outstanding(step) and all(m.name != name for m in members) else None
+        f"too late to withdraw: {name!r} is a member, or is proposed as one; a majority can "
+        f"approve `burstmesh members remove PEER_DIR {name}`"
     )
 
 

@@ -62,6 +62,15 @@ class RunningStore(DecisionStore):
     def add_approvals(self, approvals: ApprovalSet) -> None:
         self._node.ledger.add_approvals(approvals)
 
+    def has_current_approvals(self) -> bool:
+        return self._node.ledger.is_current
+
+    def get_membership(self) -> tuple[int, tuple[Member, ...]]:
+        membership = self._node.membership
+        if membership.pinned_members_step > membership.step:
+            return membership.pinned_members_step, membership.pinned_members
+        return membership.step, membership.members
+
     def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
         self._upgrader.stage_upgrade(upgrades.get_staged(version), upgrades.sequence)
         self._upgrader.reported_version = version
@@ -144,7 +153,8 @@ class ControlServer:
             approvals, members = status.approvals, status.members
             if request.is_optional and not status.reaches_majority:
                 return None
-            if required_step is None and status.reaches_majority and not approvals.outdated_members:
+            is_replicated = self._store.has_current_approvals() and not approvals.outdated_members
+            if required_step is None and status.reaches_majority and is_replicated:
                 required_step = approvals.known_step
             if required_step is not None and status.step >= required_step:
                 return status

@@ -3,11 +3,14 @@
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members, load_membership_step
 from burstmesh.config.toml import format_toml
 from burstmesh.directory import host_evidence
 from burstmesh.directory.approval_files import add_stored_approvals, load_all_approvals
+from burstmesh.directory.members import read_membership
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, UpgradeFile
 from burstmesh.durable_files import replace_shared_file
+from burstmesh.errors import InputError
 from burstmesh.peer.vote_digest import find_digest_directory
 
 
@@ -25,6 +28,18 @@ class DecisionStore:
 
     def add_approvals(self, approvals: ApprovalSet) -> None:
         add_stored_approvals(self.directory, approvals)
+
+    def has_current_approvals(self) -> bool:
+        """Return False if the other members may hold a later decision of this lab."""
+        return False
+
+    def get_membership(self) -> tuple[int, tuple[Member, ...]]:
+        """Like `read_membership`, but return members.toml if the log lacks the latest change."""
+        try:
+            return read_membership(self.directory)
+        except InputError:
+            path = self.directory / MEMBERS_FILE_NAME
+            return load_membership_step(path), load_members(path)
 
     def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
         """`version` is the one that the lab has decided to run at present."""

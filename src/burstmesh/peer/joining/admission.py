@@ -5,6 +5,8 @@ import secrets
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from burstmesh.config.approvals import get_members_digest
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
@@ -45,9 +47,9 @@ from burstmesh.peer.joining.run_files import collect_run_files
 from burstmesh.peer.token_markers import is_suspended, remove_marker
 
 _SUSPENSION_ADVICE = (
-    "suspended, since the inviter has rebooted, moved or been restored; unless one was used or "
-    "withdrawn before a restore, the inviter runs `burstmesh invite PEER_DIR --resume` on its "
-    "peer's host"
+    "suspended, since the inviter has rebooted, moved or been restored; unless one was used, "
+    "replaced or withdrawn after the restored backup, the inviter runs `burstmesh invite PEER_DIR "
+    "--resume` on its peer's host"
 )
 
 
@@ -101,19 +103,21 @@ def admit_guest(
     invitation.check_redemption(redemption := Redemption(member=member, proof_digest=proof_digest))
     if is_removed_member(peer_directory, member.certificate):
         raise InputError(f"the members have removed this key of {member.name}; join with a new one")
-    if is_suspended(invitation):
-        if request.needs_run:
-            raise InputError(f"unused tokens are {_SUSPENSION_ADVICE}")
+    is_member = invitation.is_used_by(load_members(peer_directory / MEMBERS_FILE_NAME))
+    needs_run = request.needs_run or not invitation.is_for_founder
+    if needs_run and invitation.is_expired and not is_member:
+        raise InputError("the token has expired; ask for a new one")
+    if is_suspended(invitation) and not is_member:
+        if needs_run:
+            raise InputError(f"the tokens are {_SUSPENSION_ADVICE}")
         return Offer(True, None, (member,), 0, describe_founding(peer_directory), None), []
     run = None
-    if request.needs_run or not invitation.is_for_founder:
-        if invitation.is_expired:
-            raise InputError("the token has expired; ask for a new one")
+    if needs_run:
         run, paths = collect_run_files(peer_directory)
         run.file_names = [name for name in run.file_names if name not in request.present_names]
     if not invitation.redemption:
         _redeem_invitation(peer_directory, invitation, redemption)
-    remove_marker(invitation)
+    remove_marker(replace(invitation, redemption=redemption), keeps_current=True)
     members_path, founders_text = peer_directory / MEMBERS_FILE_NAME, None
     membership_step = load_membership_step(members_path)
     if accepts_founders(peer_directory):
@@ -132,7 +136,14 @@ def admit_guest(
 def describe_founding(peer_directory: Path) -> str:
     if not (invitations := load_invitations(peer_directory)):
         return "The run starts once another founder has joined; run `burstmesh invite` for each."
-    if names := sorted(name for name, item in invitations.items() if is_suspended(item)):
+    names = [
+        f"{name} (used by certificate {get_certificate_digest(item.redemption.member.certificate)})"
+        if item.redemption
+        else name
+        for name, item in sorted(invitations.items())
+        if is_suspended(item)
+    ]
+    if names:
         return (
             f"The tokens of {', '.join(names)} are {_SUSPENSION_ADVICE}. If the run has started, "
             "the inviter instead needs a member's founders.toml and members.toml."

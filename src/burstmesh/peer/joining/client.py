@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import glob
 import hashlib
 import logging
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,6 +24,7 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import PeerConfig, format_peer_config, is_peer_directory
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml, load_toml
+from burstmesh.data.files import report_errors
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.creation import save_creation_id
 from burstmesh.durable_files import create_directories, remove_file, replace_file, write_atomically
@@ -70,6 +74,43 @@ async def join_mesh(
     token_text: str, directory: Path, address: str | None, corpus: str | None, timeout_s: float
 ) -> Offer:
     check_member_name(name := parse_invitation_token(token_text).name)
+    with _lock_new_directory(directory):
+        return await _write_directory(token_text, name, directory, address, corpus, timeout_s)
+
+
+@contextlib.contextmanager
+def _lock_new_directory(directory: Path) -> Iterator[None]:
+    """Create and lock `directory`, and remove it again if it stays empty."""
+    is_new = not directory.exists()
+    create_directories(directory, DIRECTORY_MODE)
+    with contextlib.ExitStack() as cleanups:
+        with report_errors(str(directory)):
+            descriptor = os.open(directory, os.O_RDONLY)
+            cleanups.callback(os.close, descriptor)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                is_locked = os.path.samestat(os.fstat(descriptor), directory.stat())
+            except (BlockingIOError, FileNotFoundError):
+                is_locked = False
+        if not is_locked:
+            _check_unjoined(directory)
+            raise InputError(f"another `burstmesh join` is writing {directory}; wait for it to end")
+        try:
+            yield
+        finally:
+            if is_new:
+                with contextlib.suppress(OSError):
+                    directory.rmdir()
+
+
+async def _write_directory(
+    token_text: str,
+    name: str,
+    directory: Path,
+    address: str | None,
+    corpus: str | None,
+    timeout_s: float,
+) -> Offer:
     listen = None if address is None else get_listen_address(address)
     state = _JoinFile(token="".join(token_text.split()), address=address)
     _check_directory(directory, name)
@@ -115,9 +156,13 @@ async def fetch_founders(directory: Path, timeout_s: float) -> str | None:
     return None
 
 
-def _check_directory(directory: Path, name: str) -> None:
+def _check_unjoined(directory: Path) -> None:
     if is_peer_directory(directory):
         raise InputError(f"{directory / 'peer.toml'} already exists, so that lab has joined")
+
+
+def _check_directory(directory: Path, name: str) -> None:
+    _check_unjoined(directory)
     names = {path.name for path in directory.glob("[!.]*")} - {"lost+found"}
     if JOIN_FILE_NAME not in names and names - {*_IDENTITY_FILE_NAMES}:
         raise InputError(f"--dir {directory} is not empty; name the new peer's own directory")
@@ -129,11 +174,10 @@ async def _download_run(state: _JoinFile, directory: Path, timeout_s: float) -> 
     token = parse_invitation_token(state.token)
     connection = await connect_to_inviter(token, timeout_s)
     with connection.socket:
-        paths = [*(directory / name for name in _IDENTITY_FILE_NAMES), directory]
+        paths = [directory / name for name in _IDENTITY_FILE_NAMES]
         new_paths = [path for path in paths if not path.exists()]
         previous = load_optional_toml(directory / JOIN_FILE_NAME, _JoinFile)
         # The key is durable before the token is bound to it.
-        create_directories(directory, DIRECTORY_MODE)
         if not (directory / KEY_FILE_NAME).exists():
             save_member_credential(create_member_credential(token.name), directory)
         request = _build_request(state, directory, needs_run=True)
@@ -145,7 +189,7 @@ async def _download_run(state: _JoinFile, directory: Path, timeout_s: float) -> 
         except _RefusalError:
             for path in new_paths:
                 with contextlib.suppress(OSError):
-                    path.rmdir() if path == directory else path.unlink()
+                    path.unlink()
             raise
         if not offer.run or not all(map(is_run_file, offer.run.file_names)):
             raise InputError("the inviter has offered files that are not those of a run")

@@ -33,6 +33,7 @@ from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import awaits_founders, fetch_founders
 from burstmesh.peer.joining.server import GuestServer
+from burstmesh.peer.token_markers import is_suspended
 
 RELOAD_INTERVAL_S = 0.25
 FETCH_INTERVAL_S = 2.0
@@ -100,7 +101,7 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
 
 def _have_all_joined(directory: Path) -> bool:
     invitations = load_invitations(directory).values()
-    return bool(invitations) and all(invitation.redemption for invitation in invitations)
+    return bool(invitations) and all(i.redemption and not is_suspended(i) for i in invitations)
 
 
 def _save_founders(directory: Path) -> None:

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
+from burstmesh.config.members import Member
 from burstmesh.directory.invitations import Invitation, load_invitations
 from burstmesh.errors import InputError, ProtocolError
 from burstmesh.net.connection import TlsConnection
@@ -50,10 +52,12 @@ class GuestServer:
                 for invitation in self._marked_invitations.intersection(invitations):
                     create_marker(invitation)
             self._marker_inode = get_directory_inode()
-            unused = {item for item in invitations if not item.redemption}
-            self._marked_invitations &= unused
-            self._marked_invitations.update(item for item in unused if not is_suspended(item))
+            self._marked_invitations.intersection_update(invitations)
+            self._marked_invitations.update(item for item in invitations if not is_suspended(item))
             certificates = tuple(invitation.guest_certificate for invitation in invitations)
+            for task, certificate in self._sessions.items():
+                if certificate not in certificates:
+                    task.cancel()
             self._relay_server.set_guests(None, certificates)
             self._relays.set_guests(certificates)
         except (InputError, ProtocolError) as error:
@@ -65,28 +69,36 @@ class GuestServer:
         if Counter(self._sessions.values())[certificate] >= MAX_SESSIONS_PER_GUEST:
             return False
         task = start_task(self._serve_guest(certificate, connection))
+        task.add_done_callback(lambda _: connection.socket.close())
         task.add_done_callback(self._sessions.pop)
         task.add_done_callback(self._downloads.discard)
         self._sessions[task] = certificate
         return True
+
+    def _is_bound(self, member: Member) -> bool:
+        invitation = load_invitations(self._directory).get(member.name)
+        return bool(invitation and invitation.is_used_by([member]))
 
     async def _serve_guest(self, certificate: str, connection: TlsConnection) -> None:
         async def send_reply(message: Refusal | Offer | FilePiece) -> None:
             async with asyncio.timeout(REPLY_PROTOCOL.timeout_s):
                 await connection.send_message(REPLY_PROTOCOL, message)
 
-        with connection.socket, contextlib.suppress(OSError, ProtocolError):
+        with _contain_errors():
             async with asyncio.timeout(REQUEST_PROTOCOL.timeout_s):
                 await connection.send_message(HANDSHAKE, Welcome(REQUEST_PROTOCOL.timeout_s))
                 request = await connection.receive_message(REQUEST_PROTOCOL)
             if request.needs_run:
                 self._downloads.add(asyncio.current_task())
+            was_bound = self._is_bound(request.member)
             try:
                 arguments = self._directory, certificate, request
                 offer, paths = await asyncio.to_thread(admit_guest, *arguments)
-            except (InputError, OSError) as error:
+            except Exception as error:
                 logger.warning("refused to let %a join: %s", request.member.name, error)
-                await send_reply(Refusal(str(error)))
+                # `join` deletes a new key after a refusal, but repeats a request without a reply.
+                if self._is_bound(request.member) == was_bound:
+                    await send_reply(Refusal(str(error).encode(errors="replace").decode()))
                 return
             if offer.run:
                 logger.info("%s has used its token, and receives the run", request.member.name)
@@ -96,3 +108,14 @@ class GuestServer:
                     while data := await asyncio.to_thread(stream.read, PIECE_BYTES):
                         await send_reply(FilePiece(data))
                 await send_reply(FilePiece(b""))
+
+
+@contextlib.contextmanager
+def _contain_errors() -> Iterator[None]:
+    """A guest's session changes no training state, so none of its exceptions ends the peer."""
+    try:
+        yield
+    except (OSError, ProtocolError):
+        pass
+    except Exception:
+        logger.exception("the session of a guest has failed")

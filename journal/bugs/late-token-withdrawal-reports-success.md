@@ -1,0 +1,12 @@
+# A late `invite --withdraw` reported success, and stranded a founder
+
+- **Found by** an independent tester (a model).
+- **Symptom:** "withdrawn" for a key that was already a member. A founder then could not fetch `founders.toml`, so the run never started.
+- **Cause:** the request removed the invitation without looking at the members.
+- **Fix:** it is refused if the token's key is a member, and names `members remove`. If the name is a member or proposed, and the directory
+  cannot tell through which token, the token ends and the command still exits with 2. A replacing `invite` confirms likewise.
+  Members' invitations are dropped when the list is full, since they can no longer be withdrawn.
+- **Also fixed:** a member's key is served after its token's expiry. An interrupted founder could neither repeat `join` nor get a new token.
+- **Cost:** status 2 where 0 was false. Speed is not measured.
+- **Test:** `test_late_withdrawal_is_refused_and_leaves_the_founder_its_token`,
+  `test_committed_key_cannot_be_withdrawn_and_is_not_approved_after_its_removal`.

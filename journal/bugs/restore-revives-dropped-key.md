@@ -1,0 +1,11 @@
+# A restored inviter made a dropped key a founder
+
+- **Found by** an independent tester (a model).
+- **Symptom:** a second `invite` dropped the key that had used a founder's token. After a restore, the founders became final with that key.
+- **Cause:** only unused tokens had a marker in `/dev/shm`, so a restored use was always believed.
+- **Fix:** the marker also names the key that used the token. A withdrawal or a replacement deletes all of a token's markers. A use without
+  its marker is suspended, for the founding, for `join` and for `members add`, unless its key is a member. No ledger can decide this
+  instead, since the founding has no other member.
+- **Cost:** `invite --resume` after a reboot, or an upgrade, between a token's use and its key's admission. Speed is not measured.
+- **Test:** `test_restore_makes_no_dropped_key_a_founder`, `test_members_add_approves_no_key_of_a_restored_invitation`,
+  `test_reboot_suspends_a_used_token_only_until_its_key_is_a_founder`.
