@@ -26,7 +26,7 @@ TERM_DTYPE = np.dtype(
         ("projections", f"V{PROJECTION_BYTES}"),
     ]
 )
-"""`norm` estimates the norm of the attempt's values, divided by the root of its shard count.
+"""`norm` is that of the attempt's largest shard, unless its sum indicates a larger one.
 `projections` are zero for the native engine, whose terms are compared by checksum."""
 _ID_AND_CHECKSUM = struct.Struct(f"<QQ{TERM_DTYPE.itemsize - 16}x")
 """For the few terms of a sum, this is several times faster than an array."""

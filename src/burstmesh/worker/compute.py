@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol
 from burstmesh.config.run import ShardSettings
 from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import summarize_packed
+from burstmesh.training.codec import summarize_packed, unpack
 from burstmesh.training.projections import project_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import Priority, SumBudget
@@ -68,16 +68,26 @@ class SumEmitter:
         self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
         self._emitted_count = 0
+        self._largest_shard_norms: dict[int, float] = {}
 
     def add_free_region(self, region: memoryview) -> None:
         """Take a part of the arena that the job will not use again."""
         self._free_regions.append(region)
 
+    def add_shard_norm(self, gradient_index: int, norm: float) -> None:
+        """A term reports its largest shard, which the others would hide in the norm of the sum."""
+        norms = self._largest_shard_norms
+        norms[gradient_index] = max(norms.get(gradient_index, 0.0), norm)
+
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
-        norm = math.sqrt(square_sum / len(self._job.shards))
+        shard_count = len(self._job.shards)
         if chunk.chunk:
+            norm = math.sqrt(square_sum / shard_count)
             norm = math.ldexp(norm, -self._job.settings.quantum_shift)
+        else:  # The estimate of a single block is only a power of two.
+            norm = math.hypot(*unpack(packed, chunk.size).tolist()) / shard_count
+        norm = max(norm, self._largest_shard_norms.pop(chunk.index, 0.0))
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections)
 

@@ -198,6 +198,7 @@ class _JobRun:
                 lend,
                 job.settings,
                 self._verify_weights,
+                self._emitter.add_shard_norm,
             )
             status.advance_state("completed")
         except _CancelledError:

@@ -4,6 +4,7 @@ Each shard is computed by itself and quantized before it is added to anything, s
 depend on neither the memory plan, the other shards of the task nor the checkpoint.
 """
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Protocol, TypeAlias
 
@@ -16,7 +17,12 @@ from burstmesh.model.layout import LOSS_INDEX, Chunk
 from burstmesh.model.stage import Engine, Floats, Memory, OpenStage
 from burstmesh.model.weights import ChunkWeights, view_weights
 from burstmesh.runtime import Buffer
-from burstmesh.training.fixed_point import GradientRangeError, quantize_gradient, quantize_loss
+from burstmesh.training.fixed_point import (
+    LOSS_QUANTUM,
+    GradientRangeError,
+    quantize_gradient,
+    quantize_loss,
+)
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import BoundaryKind
 from burstmesh.worker.arena import ArenaSizes, align_bytes, allocate_arena
@@ -68,6 +74,7 @@ class Executor:
         lend_memory: Callable[[memoryview], None] = lambda _: None,
         shard_settings: ShardSettings | None = None,
         verify_weights: Callable[[int, Buffer], None] = lambda *_: None,
+        add_shard_norm: Callable[[int, float], None] | None = None,
     ) -> None:
         """Emit one packed sum over `shards` for each of `gradient_indices`.
 
@@ -77,6 +84,9 @@ class Executor:
 
         `verify_weights` receives the index and buffer of a chunk after each use that
         `WeightVerifier` does not expect, and before any sum or boundary that depends on it.
+
+        `add_shard_norm` receives a gradient index and one shard's norm there, before the sum: for
+        the loss, and for the gradient if the sum has several shards.
         """
         if gradient_indices:
             shard_settings = shard_settings or self.run.get_shard_settings(step)
@@ -92,8 +102,14 @@ class Executor:
                 io,
                 checkpoint or {},
                 verify_weights,
+                add_shard_norm,
             )
             task.run_visits(lend_memory)
+
+
+def _compute_norm(values: Floats) -> float:
+    """Unlike `np.dot`, `np.einsum` uses no BLAS threads. A square that overflows gives infinity."""
+    return math.sqrt(np.einsum("i,i->", values, values))
 
 
 class _Task:
@@ -109,6 +125,7 @@ class _Task:
         io: TaskIO,
         checkpoint: Checkpoint,
         verify_weights: Callable[[int, Buffer], None],
+        add_shard_norm: Callable[[int, float], None] | None,
     ) -> None:
         self._run = settings
         self._quantum_shift = quantum_shift
@@ -128,6 +145,7 @@ class _Task:
         self._weights: dict[int, ChunkWeights] = {}
         self._buffers: dict[int, Buffer] = {}
         self._verify_weights = verify_weights
+        self._add_shard_norm = add_shard_norm
         self._keeps_weights = executor.plan.keeps_weights
         self._verifies_forward = not self._keeps_weights
         """`WeightVerifier` covers resident weights in one forward pass, and then in each stage's
@@ -227,6 +245,8 @@ class _Task:
                     packed_loss = quantize_loss(
                         self._run, self._step, shard, loss, packed_loss, row
                     )
+                    if self._add_shard_norm:
+                        self._add_shard_norm(LOSS_INDEX, abs(loss * row.loss_weight) / LOSS_QUANTUM)
                     if call is calls[-1]:
                         self._emit_sum(LOSS_INDEX, packed_loss)
             if call.runs_backward:
@@ -270,12 +290,15 @@ class _Task:
         def accumulate_gradient(chunk: Chunk, compute_gradient: Callable[[], Floats]) -> None:
             gradient_index = self._layout.get_gradient_index(index, chunk.index)
             if gradient_index in sums:
+                gradient = compute_gradient()
+                if self._add_shard_norm and len(self._shards) > 1:
+                    self._add_shard_norm(gradient_index, _compute_norm(gradient))
                 sums[gradient_index] = quantize_gradient(
                     self._run,
                     self._step,
                     shard,
                     self._layout.gradient_chunks[gradient_index],
-                    compute_gradient(),
+                    gradient,
                     self._get_weights(chunk).exponents - np.int8(self._quantum_shift),
                     sums.pop(gradient_index),
                 )

@@ -6,6 +6,7 @@ a missing, repeated or stale contribution. The remaining values hold noise that 
 two attempts at one shard.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Literal, TypeAlias
@@ -287,6 +288,9 @@ class FakeCompute:
         values = self._model.compute_sum(settings, job.step, chunk, gradients, noise)
         if self.corrupt_values:
             self.corrupt_values(values)
+        if not chunk.chunk:  # The shards' values are independent, so this is a typical one's norm.
+            norm = math.hypot(*values.tolist()) / math.sqrt(len(gradients))
+            emitter.add_shard_norm(gradient_index, norm)
         packed = pack(values)
         term = emitter.build_term(chunk, packed, b"")
         while (stored := emitter.try_store(gradient_index, packed, term)) is None:
