@@ -47,9 +47,9 @@ steps instead of under 5, although it fell from 137 to 128 s.
 A lab that dies or hangs in every stream would start one epoch after another. So only epochs 0 and 1 stream. Later ones
 buffer each assignment in the peer, and a lab in doubt then has no sum in the step, and holds nothing.
 
-A late lab whose shards others have repeated releases its hold once the gradient is complete, unless its pool has a
-doubt. Its early chunks have then passed the test of each chunk's norm, but not that of the whole norm. Waiting for it
-would undo the repeat.
+A late lab whose shards others have repeated used to release its hold once the gradient was complete. Its early chunks
+had then passed the test of each chunk's norm, but not that of the whole norm. Waiting for it would undo the repeat, so
+it now [starts a new epoch](bugs/unfinished-stream-commits-unchecked.md).
 
 A doubt that arises after the release opens a new hold by a heartbeat. That one can lose to a proposal, as a
 retraction always could.

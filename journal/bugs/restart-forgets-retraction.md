@@ -9,7 +9,6 @@
 - **An old or empty disk** names the wrong steps, so the four after the committed step of each member's first heartbeat are retracted too.
 - **Other retractions** record no accusation: those for the peer's own fault, a tie with another lab, or a cancelled outlier's audit. A simulated cut and restart
   lost one too. So `hosts.json` also lists the last four steps that the lab has retracted for any reason, and a start repeats those that are uncommitted.
-  The other members do not store that list: a link that could carry it carries the epoch first. So an unheard retraction is lost if an older `hosts.json` is restored after a reboot,
-  like an unheard exclusion.
+  The other members do not store that list: a link that could carry it carries the epoch first. A peer that may have been restored [needs no list](restore-forgets-unheard-retraction.md).
 - **Cost.** Those steps, if they are still open, are exchanged again without streaming, even for an old exclusion.
 - **Test.** `tests/simulator/test_retraction.py`.

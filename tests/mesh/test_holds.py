@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.mesh.holds import MAX_HOLD_S
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
@@ -21,6 +22,9 @@ ROLES = pytest.mark.parametrize("is_leader", [False, True])
 
 def create_mesh(is_streaming=True):
     return ModelMesh([Lab(is_streaming=is_streaming) for _ in range(3)], 384, noise=0.0)
+
+
+SUM_COUNT = len(create_mesh().sums)
 
 
 class StreamingLab:
@@ -73,10 +77,9 @@ def test_streaming_shortens_a_step_and_repeats_none():
 
 
 @ROLES
-@pytest.mark.parametrize("sum_count", [STREAMED_COUNT, len(create_mesh().sums)])
 @pytest.mark.parametrize("is_confirmed", [False, True])
-def test_a_hold_blocks_the_proposal_until_the_pool_decides(is_leader, sum_count, is_confirmed):
-    lab = StreamingLab(is_leader, sum_count)
+def test_a_hold_blocks_the_proposal_until_the_pool_decides(is_leader, is_confirmed):
+    lab = StreamingLab(is_leader, SUM_COUNT)
     lab.peer.node.doubts.handle_pool_hold(True)
     lab.wait_for_blocked_gradient()
     assert lab.peer.node.contribution.working_step == STEP
@@ -135,7 +138,7 @@ def test_hold_that_only_sums_have_announced_expires_before_the_link_timeout():
 
 
 def test_a_new_leader_knows_the_hold():
-    lab = StreamingLab(is_leader=False)
+    lab = StreamingLab(is_leader=False, sum_count=SUM_COUNT)
     lab.peer.node.doubts.handle_pool_hold(True)
     lab.wait_for_blocked_gradient()
     lab.peer.stop()
@@ -146,10 +149,47 @@ def test_a_new_leader_knows_the_hold():
 
 
 @ROLES
-def test_a_late_lab_without_doubt_releases_its_sums(is_leader):
+@pytest.mark.parametrize("is_in_doubt", [False, True])
+def test_a_late_lab_withdraws_its_first_sums_once_others_repeat_its_shards(is_leader, is_in_doubt):
     lab = StreamingLab(is_leader)
-    assert lab.commits_marked_sums()
-    assert not lab.mesh.world.counters["retraction"]
+    lab.peer.node.doubts.handle_pool_hold(is_in_doubt)
+    pool_step_ids = [peer.node.contribution.step_id for peer in lab.mesh.peers]
+    lab.wait_until(lambda: all(peer.node.steps.get_step(STEP).epoch for peer in lab.mesh.peers))
+    assert [peer.node.contribution.step_id for peer in lab.mesh.peers] == pool_step_ids
+    assert not lab.commits_marked_sums()
+    assert lab.mesh.world.counters["retraction"] == len(lab.mesh.peers)
+
+
+@ROLES
+def test_an_amendment_that_closes_a_streaming_step_withdraws_its_first_sums(is_leader):
+    """The other labs have not heard of it, and the lab then drops it again."""
+    lab = StreamingLab(is_leader)
+    node, lab.is_stopped = lab.peer.node, False
+    amendment = Amendment(from_step=STEP, batch=BatchConfig(sequences=192))
+    node.driver._amendments.select_amendments = lambda *_: (amendment,)
+    lab.wait_until(lambda: node.driver.run.amendments)
+    del node.driver._amendments.select_amendments
+    assert not lab.commits_marked_sums()
+    assert not lab.mesh.records[STEP].amendments
+
+
+@ROLES
+def test_an_accusation_drops_the_sums_that_have_not_left_without_a_new_epoch(is_leader):
+    mesh = create_mesh()
+    mesh.run_steps(STEP - 1)
+    peer = next(p for p in mesh.peers if p.node.consensus.is_leader == is_leader)
+    node, checksum = peer.node, summarize_packed(WRONG_SUM, CHUNK_SIZE)[0]
+    node.doubts.handle_pool_hold(True)
+    (work,) = node.contribution.open_steps
+    assert mesh.world.run_until(lambda: any(len(s) > 1 for s in work.buffered_sums.values()), 300)
+    (sums,) = work.buffered_sums.values()
+    sums[1] = replace(sums[1], packed=WRONG_SUM, checksum=checksum)
+    assert work.step.number == STEP and not work.step.has_own_sums
+    node.driver.retract_sums("a", [STEP])
+    node.doubts.handle_pool_hold(False)
+    mesh.run_steps(1)
+    assert mesh.records[STEP].gradient_norm < 1000 * mesh.records[STEP - 1].gradient_norm
+    assert not mesh.world.counters["retraction"]
 
 
 @ROLES

@@ -224,6 +224,30 @@ def test_a_retraction_for_the_peers_own_fault_outlasts_a_restart(loses_data):
     assert not lab.finish_run()
 
 
+@pytest.mark.parametrize("loses_data", [False, True])
+def test_a_retraction_that_no_member_has_heard_outlasts_a_restore_after_a_reboot(loses_data):
+    lab = FaultyLab(2, is_leader=False, is_healthy=True)
+    step = lab.leader.node.steps.get_step(lab.step)
+    disk = lab.wait_for_early_work()
+    names = (lab.peer.name, lab.leader.name)
+    lab.simulation.network.cuts["test"] = {names, names[::-1]}
+    backup = lab.peer.approvals, lab.peer.host_evidence
+    lab.accuse_host(is_verdict=True)
+    lab.world.run_until(lambda: False, 0.1)
+    lab.peer.stop(loses_power=True)
+    lab.peer.approvals, lab.peer.host_evidence = backup
+    if loses_data:
+        lab.simulation.checker.record_disk_damage(lab.peer)
+        lab.peer.disk.replace_contents({})
+    lab.peer.start()
+    del lab.simulation.network.cuts["test"]
+    assert not step.epoch and step.is_complete
+    lab.world.run_until(lambda: step.epoch or step.is_committed, TIMEOUT_S)
+    assert step.epoch
+    disk.heal()
+    lab.finish_run()
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="no message of the lab arrives")
 def test_a_majority_commits_no_sums_that_a_cut_off_lab_has_retracted():
     lab = FaultyLab(3, is_leader=False)

@@ -143,6 +143,7 @@ class Contribution:
     def close_step(self, work: StepContribution, is_cancelled: bool = True) -> None:
         """Without `is_cancelled`, an unfinished assignment counts as late."""
         self.open_steps.remove(work)
+        work.discard_streamed_sums()
         self._pool.close_step(work.pool_step_id)
         if is_cancelled and work.pool_step_id == self._timed_step_id:
             self._timer.cancel_unless_planned([])
@@ -215,12 +216,15 @@ class Contribution:
         """Hold each step with sums that this lab may still retract. Return if that is a change."""
         has_changed = False
         for step in self._steps:
-            has_stream = any(work.step is step and work.streamed for work in self.open_steps)
-            is_doubted = self.is_in_doubt and step.has_own_sums
-            is_held = is_doubted or (has_stream and step.allows_streaming)
+            is_held = step.open_stream_count > 0 or (self.is_in_doubt and step.has_own_sums)
             if not step.is_retracted:
                 has_changed |= step.holds.set_own_hold(is_held)
         return has_changed
+
+    def has_interrupted_stream(self, step: MeshStep) -> bool:
+        """Return whether `step` has sums that the pool may never check with their assignment."""
+        stream_count = sum(len(work.streamed) for work in self.open_steps if work.step is step)
+        return step.open_stream_count > (0 if step.is_complete else stream_count)
 
     def is_streamed(self, pool_step_id: StepId, shards: ShardSet) -> bool:
         """Return whether some sums of this assignment have left, but not all."""

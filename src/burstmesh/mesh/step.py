@@ -47,7 +47,11 @@ class MeshStep:
         self.holds = StepHolds(hold_ids)
         self.has_own_sums = False
         """A sum of this lab's pool has entered this epoch."""
+        self.has_earlier_own_sums = False
+        """One has entered an earlier epoch, which the leader may still have."""
         self.are_own_sums_retracted = False
+        self.open_stream_count = 0
+        """This lab's assignments that have given this epoch some sums, but not their last one."""
         self.is_complete = False
         """Some peer has had every finished chunk of this epoch."""
         self.is_committed = False
@@ -100,6 +104,8 @@ class MeshStep:
         """The caller cancels the pool's work on this step in the same event."""
         self.discard_sums()
         self.epoch, self.holds = self._next_epoch, StepHolds(self._hold_ids)
+        self.has_earlier_own_sums |= self.has_own_sums
+        self.open_stream_count = 0
         self.has_own_sums = self.are_own_sums_retracted = self.is_complete = False
 
     def discard_sums(self) -> None:

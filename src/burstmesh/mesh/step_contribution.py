@@ -129,6 +129,16 @@ class StepContribution:
         plan, probe = self.step.plan, ShardAssignment(self._services.name, shards, True)
         return plan is not None and probe in plan.assignments
 
+    def discard_buffered_sums(self) -> None:
+        """Their assignments are computed again."""
+        for shards in list(self.buffered_sums):
+            self._cancel_shards(shards)
+
+    def discard_streamed_sums(self) -> None:
+        """No later epoch may get the first sums of an assignment that is not continued."""
+        for shards in self.streamed:
+            self.results.forwarded_sums.pop(shards, None)
+
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
         shards, index = pool_sum.shards.get_bounds(), pool_sum.gradient_index
         if index in self._assigned.get(shards, ()):
@@ -142,13 +152,19 @@ class StepContribution:
             return
         for shards, sums in list(self.buffered_sums.items()):
             is_whole = len(sums) == len(self._assigned[shards])
-            may_leave = is_whole or (step.allows_streaming and not self.is_probe(shards))
-            if self._services.is_in_doubt() or step.is_retracted or not may_leave:
+            is_retracted = step.is_retracted or step.are_own_sums_retracted
+            if self._services.is_in_doubt() or is_retracted:
+                continue
+            if not (is_whole or self._can_stream(shards)):
+                continue
+            if is_whole and self._interrupts_stream(shards):
+                step.request_retraction()  # The next epoch has no chunk of that stream.
                 continue
             del self.buffered_sums[shards]
             if not step.is_complete:
                 self.results.forwarded_sums.setdefault(shards, {}).update(sums)
             self._assigned[shards].difference_update(sums)
+            step.open_stream_count += (not is_whole) - (shards in self.streamed)
             self.streamed = self.streamed - {shards} if is_whole else self.streamed | {shards}
             step.has_own_sums = True
             self._services.update_holds()  # The sums carry the hold, or its release.
@@ -170,6 +186,24 @@ class StepContribution:
         is_probe = self.is_probe(shards)
         self.results.abandoned.add((shards, is_probe))
         return [] if is_probe else [Failure(self._services.name, self.step_id, shards, message)]
+
+    def _list_competitors(self, shards: ShardRange) -> list[str]:
+        """Return the labs whose assignments repeat some of `shards`, or are repeated by them."""
+        own = ShardAssignment(self._services.name, shards)
+        planned = self.step.plan.assignments if self.step.plan else ()
+        others = (a for a in planned if a != own and not a.is_probe)
+        return [a.name for a in others if is_overlapping(a.shards, shards)]
+
+    def _can_stream(self, shards: ShardRange) -> bool:
+        """No stream begins that a competitor could interrupt."""
+        can_begin = not (self.is_probe(shards) or self._list_competitors(shards))
+        return self.step.allows_streaming and (can_begin or shards in self.streamed)
+
+    def _interrupts_stream(self, shards: ShardRange) -> bool:
+        """Return whether the sums of `shards` could complete a late lab's unchecked first ones."""
+        holders = {name for name, _ in self.step.holds.known.open_ids}
+        is_repeat = self.step.allows_streaming and shards not in self.streamed
+        return is_repeat and not holders.isdisjoint(self._list_competitors(shards))
 
     def _get_all_reduce(self) -> AllReduce | None:
         if self.step_id is None or self.step.is_committed:
@@ -196,6 +230,8 @@ class StepContribution:
             self._cancel_shards(other)
         all_reduce, all_indices = self._get_all_reduce(), range(self._services.gradient_chunk_count)
         indices = all_reduce.list_unfinished() if all_reduce else all_indices
+        if indices and self._list_competitors(shards):
+            indices = all_indices  # A new epoch may replace the finished chunks.
         if indices and not self.step.is_committed:
             self._assigned[shards] = set(indices)
             self._pool.assign(self.pool_step_id, ShardSet.from_range(*shards), tokens, indices)

@@ -55,6 +55,8 @@ class StepDriver:
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
         self._accused_names = ""
+        self._may_lack_retractions = not context.consensus.state.is_recovered
+        """The disk may be an old one, which lacks a retraction that no member has heard."""
         self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce", thread_count=4)
         self._coding_jobs = PriorityJobs(runtime, "coding", thread_count=2)
         log, membership = context.store.log, context.membership
@@ -210,6 +212,8 @@ class StepDriver:
         self.steps.handle_heartbeat(sender, heartbeat)
         if self._accused_names:
             self.retract_sums(self._accused_names, ())
+        elif self._may_lack_retractions:
+            self._retract_inherited_steps()
         if list_conditions() != previous_conditions:
             self.decide_step()
 
@@ -248,10 +252,17 @@ class StepDriver:
         self._accused_names = host_names
         inherited = self.steps.take_inherited_steps()
         for step in dict.fromkeys(inherited + self.steps.list_steps(delivered_steps)):
-            self.retract_step(step, f"host {host_names} is in doubt")
+            is_in_epoch = step.has_own_sums or step in inherited
+            if is_in_epoch:
+                self.retract_step(step, f"host {host_names} is in doubt")
+            else:  # A new epoch would only make the other labs repeat their work.
+                step.are_own_sums_retracted = True
+                self._runtime.call_later(0, self.decide_step)
+                if step.has_earlier_own_sums:
+                    self.on_retraction(step.number)
             if step in inherited:
                 step.retract_inherited_sums()
-            if self._is_proposed(step):
+            if self._is_proposed(step) and (is_in_epoch or step.has_earlier_own_sums):
                 logger.error(
                     "step %d may include a wrong result of host %s", step.number, host_names
                 )
@@ -275,6 +286,13 @@ class StepDriver:
             )
             step.request_retraction()
             self._runtime.call_later(0, self.decide_step)
+
+    def _retract_inherited_steps(self) -> None:
+        """Until this peer has recovered, each member's first heartbeat can show further ones."""
+        self._may_lack_retractions = not self._consensus.state.is_recovered
+        for step in self.steps.take_inherited_steps():
+            logger.debug("step %d: starting a new epoch, since this disk may be old", step.number)
+            step.retract_inherited_sums()
 
     def _is_proposed(self, step: MeshStep) -> bool:
         record = self.decision.get_record()
@@ -344,12 +362,19 @@ class StepDriver:
     def _follow_epochs(self) -> None:
         """Start the next epoch of each retracted step, and drop the work that depends on it."""
         for step in self.steps:
+            work = next((w for w in self.contribution.open_steps if w.step is step), None)
+            if not step.is_retracted and self.contribution.has_interrupted_stream(step):
+                logger.info("step %d: withdrawing the sums of an unfinished stream", step.number)
+                step.request_retraction()
             if not step.is_retracted:
+                is_doubted, step.are_own_sums_retracted = step.are_own_sums_retracted, False
+                if is_doubted and work:
+                    work.discard_buffered_sums()
+                    self.contribution.resume_work()
                 continue
             self._runtime.record_event("retraction", step.number)
             # The evaluation of a complete gradient may already be replacing the pool's weights.
             keeps_work = not (step.are_own_sums_retracted or step.is_complete)
-            work = next((w for w in self.contribution.open_steps if w.step is step), None)
             own_results = step.own_results
             step.start_next_epoch()
             self.planner.set_run(self.run, step.number)  # The assignments are timed afresh.
