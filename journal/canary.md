@@ -30,7 +30,7 @@ With 15 hosts, the bound for a fault that needs real data grows from 13 steps to
 A larger `audit_fraction` below 1 no longer shortens it.
 No bound is 0 without repeating every task: [any protocol](bugs/majority-misses-retraction.md#no-protocol-prevents-it) commits a wrong term that no check has read.
 The earlier bound is reachable, and was not built: 1.28 samples a step need 1.3 to 2.6 cores of the peer's machine, whose CPU already limits a step, and a process of up
-to `worker_memory` for each. `test_every_host_is_sampled_at_the_rate_of_the_audit_fraction` is the expected failure.
+to `worker_memory` for each. [Required audits of overdue hosts](bugs/sample-of-a-host-is-overdue-without-limit.md) have since restored that bound without them.
 
 One canary of the 355M shape took 0.48 to 0.53 CPU-seconds (mixed), 0.31 to 0.35 (int8) and 0.75 to 0.98 (full) on a loaded AMD EPYC, in 92 or 144 MiB.
 

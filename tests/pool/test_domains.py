@@ -4,6 +4,8 @@ import itertools
 
 import pytest
 
+from burstmesh.transfer.messages import CpuSet
+from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SimulatedPool
 
 
@@ -56,3 +58,20 @@ def test_cloned_machines_are_separate_memory_domains():
     }
     assert len(domains) == len({domain for domain, _ in domains}) == 3
     simulated.run_step()
+
+
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_the_successor_of_a_convicted_worker_is_no_other_machine(host_count):
+    simulated = PilotPool(1, [1] * host_count)
+    machine, manager = simulated.machines[0], simulated.pool.manager
+    faulty_worker = next(iter(manager.ready))
+    simulated.kill_workers(machine)
+    simulated.wait_until(lambda: faulty_worker not in manager.ready)
+    simulated.start_worker(machine)
+    manager.exclude_host(faulty_worker, "is faulty")
+    is_only_host = host_count == 1
+    assert bool(simulated.get_excluded_hosts()) != is_only_host
+    simulated.kill_workers(machine)
+    machine.cpu_set = CpuSet("restarted pilot", 1)
+    simulated.start_worker(machine)
+    assert any(worker.cpu_set == machine.cpu_set for worker in manager.ready) == is_only_host

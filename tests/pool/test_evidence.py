@@ -18,6 +18,7 @@ from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.transfer.messages import Host
 from tests.pool.test_doubt import drop_undecided_mismatch
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.norm_history import add_earlier_norms
 from tests.support.pool_simulation import SHARD_S
 
 FAULTY_HOST = Host("faulty", "boot-1")
@@ -161,6 +162,7 @@ def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted
     (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
     readmit_host(tmp_path, None)
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
+    add_earlier_norms(simulated.pool)
     simulated.run_step()
     assert not simulated.counters["verification"]
 

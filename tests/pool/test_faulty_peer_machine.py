@@ -126,7 +126,9 @@ def test_one_transient_error_of_the_only_other_host_stops_neither_machine():
 
 
 def test_a_host_with_one_wrong_sample_is_excluded_once_a_third_agrees_with_the_verifier():
-    simulated = PilotPool(2, [1, 1], get_bits=lambda _: 12, audit_fraction=0.5)
+    simulated = PilotPool(
+        2, [1, 1], get_bits=lambda _: 12, audit_fraction=0.5, has_earlier_norms=True
+    )
     simulated.add_local_workers(0).cost_factor = 3
     faulty = simulated.machines[0]
     simulated.corruptions[faulty] = flip_low_bit

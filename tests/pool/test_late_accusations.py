@@ -9,7 +9,7 @@ from tests.support.faulty_hosts import PilotPool, flip_low_bit
 
 
 def test_a_verdict_after_delivery_is_reported_to_the_mesh(monkeypatch):
-    simulated = PilotPool(2, [1])
+    simulated = PilotPool(2, [1], has_earlier_norms=True)
     (faulty,) = simulated.machines
     simulated.corruptions[faulty] = flip_low_bit
     chunk_indices = range(len(simulated.scaled_model.layout.gradient_chunks))

@@ -3,7 +3,9 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
@@ -163,7 +165,9 @@ def test_an_outlier_whose_step_ends_before_its_audit_is_no_reference(shard_count
 
 
 def test_a_confirmed_outlier_is_the_next_reference():
-    simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
+    simulated = PilotPool(
+        1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30, has_earlier_norms=True
+    )
     simulated.set_verifier_launch_delay(0)
     for _ in range(4):
         simulated.run_step()
@@ -256,3 +260,41 @@ def test_norms_from_before_steps_with_zero_gradients_convict_no_host():
     simulated.start_worker(faulty)
     simulated.finish_step()
     assert simulated.counters["verification"] and not simulated.get_excluded_hosts()
+
+
+def test_two_faulty_hosts_of_three_do_not_set_the_median_of_the_first_step():
+    simulated = create_pool(3, [1, 1, 1])
+    first, second, _ = simulated.machines
+    simulated.corruptions |= {first: scale_values(30), second: scale_values(40)}
+    simulated.run_step()
+    assert set(simulated.get_excluded_hosts()) == {first.name, second.name}
+
+
+@pytest.mark.parametrize(
+    ("step", "amendments"),
+    [
+        pytest.param(150, (), id="idle"),
+        pytest.param(2, (Amendment(from_step=2, batch=BatchConfig(sequences=64)),), id="amended"),
+    ],
+)
+def test_medians_of_an_old_step_or_of_other_settings_are_no_reference(step, amendments):
+    simulated = PilotPool(1, [1], get_bits=lambda step: 20 if step == 1 else 12)
+    simulated.run_step()
+    simulated.pool.set_run(replace(simulated.scaled_model.run, amendments=amendments))
+    simulated.corruptions[simulated.machines[0]] = scale_values(200)
+    simulated.start_step(step)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
+
+
+def test_a_retry_does_not_end_the_doubt_in_the_chunks_of_a_killed_worker():
+    simulated, chunk_indices = create_pool(1, [1, 1, 1]), itertools.count()
+    simulated.run_step()
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.sums) > 6)
+    (faulty,) = simulated.get_computing_workers()
+    faulty.compute.corrupt_values = lambda v: scale_values(1 if next(chunk_indices) else 30)(v)
+    simulated.wait_until(lambda: simulated.is_held)
+    faulty.stop("killed")
+    simulated.finish_step()
+    assert simulated.counters["retry"] and simulated.get_excluded_hosts() == [faulty.machine.name]

@@ -6,7 +6,7 @@ from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from tests.pool.test_links import LINK_MEGABITS_PER_S, slow_down_link
-from tests.support.faulty_hosts import flip_low_bit
+from tests.support.faulty_hosts import flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 REMOTE_HOSTS = {"workers_per_machine": 3, "core_count": 2, "has_host_aggregators": True}
@@ -33,7 +33,7 @@ def start_two_steps(simulated):
 
 @pytest.mark.parametrize("profile", ["local", "remote"])
 def test_the_next_step_fills_a_nearly_empty_last_round(profile):
-    simulated, step_count = create_pool(CORE_COUNT + 1, profile), 6
+    simulated, step_count = create_pool(CORE_COUNT + 1, profile, has_earlier_norms=True), 6
     serial_rate = simulated.pool.get_capacity().throughput.shards_per_s
     started_at = simulated.world.time
     duration_s = simulated.run_overlapped_steps(step_count)[-1] - started_at
@@ -145,6 +145,30 @@ def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open()
     simulated.wait_until(
         lambda: simulated.counters["verification"] >= verification_count + 2, 3 * SHARD_S
     )
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_a_doubt_that_no_host_can_end_makes_the_pool_give_up_the_newer_step(fault):
+    simulated = create_pool(1, "mixed", get_bits=lambda _: 12)
+    older = simulated.start_step()
+    simulated.pool.cancel(older.step_id, simulated.shards)
+    simulated.advance_time(1)
+    newer = simulated.start_step(keeps_previous=True)
+    simulated.wait_until(lambda: newer.sums)
+    simulated.assign_shards(older.step_id)
+    (worker,) = map(simulated.get_worker, simulated.pool.steps[1].scheduler.running)
+    worker.compute.corrupt_values = scale_values(1000)
+    simulated.wait_until(lambda: simulated.is_held)
+    assert simulated.pool.get_capacity().max_open_steps == 2
+    simulated.launcher.refuses_launches = True
+    for other in [w for w in simulated.launcher.workers.values() if w.machine is worker.machine]:
+        simulated.apply_fault(other, fault)
+    simulated.wait_until(lambda: simulated.pool.get_capacity().max_open_steps == 1, 5 * SHARD_S)
+    assert simulated.is_held and not older.sums
+    simulated.steps.remove(newer)
+    simulated.pool.close_step(newer.step_id)
+    simulated.finish_step(step=older)
+    assert simulated.counters["late_audit"] == 1
 
 
 def test_scenarios_with_two_open_steps():

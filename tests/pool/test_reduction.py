@@ -41,7 +41,12 @@ def test_the_liveness_checker_finds_a_missing_reserve(monkeypatch):
 def test_the_widest_sums_flow_through_the_smallest_cap_without_any_fallback(fan_in):
     cap_bytes = get_smallest_cap(create_target_run(12), get_target_engine("mixed"))
     simulated = SimulatedPool(
-        12, workers=24, cap_bytes=cap_bytes, get_bits=lambda _: MAX_SHARD_BITS, fan_in=fan_in
+        12,
+        workers=24,
+        cap_bytes=cap_bytes,
+        get_bits=lambda _: MAX_SHARD_BITS,
+        fan_in=fan_in,
+        has_earlier_norms=True,
     )
     assert simulated.run_step() < 2 * SHARD_S
     assert simulated.counters["group"] == 1
@@ -80,7 +85,13 @@ def test_a_failed_reducer_is_replaced_without_recomputation(fault, is_root):
 
 def test_totals_that_a_node_has_released_are_added_again_when_its_parent_dies():
     simulated = create_warm_pool(
-        8, workers=20, fan_in=4, stripes=1, plan={"sum_bytes": 80 << 20}, cap_bytes=2 * 10**9
+        8,
+        workers=20,
+        fan_in=4,
+        stripes=1,
+        plan={"sum_bytes": 80 << 20},
+        cap_bytes=2 * 10**9,
+        has_earlier_norms=True,
     )
     simulated.start_step()
     simulated.advance_time(0.3 * SHARD_S)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.run import Amendment, ModelChange
+from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.testbed.simulator.workers import SimulatedLauncher
 from burstmesh.training.fixed_point import GradientRangeError
 from tests.simulator.test_planted_bugs import wrap_method
@@ -15,7 +16,7 @@ from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 def create_sampling_pool(verifier_slowdown, get_bits=lambda _: 12):
     """Return two hosts between steps, while the verifier is in a sample's forward pass."""
-    simulated = PilotPool(2, [1, 1], get_bits=get_bits, audit_fraction=0.5)
+    simulated = PilotPool(2, [1, 1], get_bits=get_bits, audit_fraction=0.5, has_earlier_norms=True)
     simulated.add_local_workers(0).cost_factor = verifier_slowdown
     while not simulated.verifiers:
         assert simulated.step_id.step < 3
@@ -69,15 +70,40 @@ def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(fault_step, f
     assert simulated.get_excluded_hosts() == [faulty.name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sample is computed at a time")
-def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction():
+def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction(monkeypatch):
+    def record_hosts(original, rotation, audit):
+        sampled_hosts.update(worker.host for worker in audit.workers)
+        original(rotation, audit)
+
+    sampled_hosts = set()
+    wrap_method(monkeypatch, SampleRotation, "add_confirmation", record_hosts)
     host_count, samples_per_step = 6, 2
     simulated = PilotPool(
-        host_count, [1] * host_count, audit_fraction=samples_per_step / host_count
+        host_count,
+        [1] * host_count,
+        audit_fraction=samples_per_step / host_count,
+        has_earlier_norms=True,
     )
     for _ in range(host_count // samples_per_step + 2):
         simulated.run_step()
-    assert simulated.counters["verification"] >= host_count
+    assert simulated.counters["verification"] + simulated.counters["audit"] >= host_count
+    assert len(sampled_hosts) == host_count
+
+
+@pytest.mark.parametrize("verifier_slowdown", [1, 20])
+@pytest.mark.parametrize("faulty_index", range(6))
+def test_a_faulty_host_changes_at_most_one_turn_of_steps(faulty_index, verifier_slowdown):
+    host_count, turn_steps = 6, 3
+    simulated = PilotPool(host_count, [1] * host_count, audit_fraction=1 / turn_steps)
+    for _ in range(turn_steps + 1):
+        simulated.run_step()
+    simulated.add_local_workers(0).cost_factor = verifier_slowdown
+    faulty = simulated.machines[faulty_index]
+    simulated.corruptions[faulty] = flip_low_bit
+    for _ in range(turn_steps):
+        simulated.run_unchecked_step()
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [faulty.name]
 
 
 def test_samples_find_a_fault_of_the_peers_machine_and_exclude_no_healthy_host():
@@ -99,7 +125,7 @@ def test_a_pending_sample_is_not_repeated_with_an_amended_model(monkeypatch):
         return compute._replace(prepare_model=lambda *_: (simulated.scaled_model.plan, None))
 
     wrap_method(monkeypatch, SimulatedLauncher, "create_peer_compute", create_peer_compute)
-    simulated = SimulatedPool(2, workers=2, audit_fraction=0.9)
+    simulated = SimulatedPool(2, workers=2, audit_fraction=0.9, has_earlier_norms=True)
     simulated.set_verifier_launch_delay(3 * SHARD_S)
     amendment = Amendment(from_step=2, model=ModelChange(rope_theta=5e5))
     simulated.pool.set_run(replace(simulated.scaled_model.run, amendments=(amendment,)))

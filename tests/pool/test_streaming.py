@@ -11,7 +11,9 @@ from tests.support.pool_simulation import SHARD_S
 
 def create_streaming_pool(audit_fraction=0):
     """Return a pool that has delivered the first totals of step 2."""
-    simulated = PilotPool(3, [1] * 6, get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    simulated = PilotPool(
+        3, [1] * 6, get_bits=lambda _: 12, audit_fraction=audit_fraction, has_earlier_norms=True
+    )
     simulated.run_step()
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.sums) > 6, 0.8 * SHARD_S)

@@ -72,7 +72,7 @@ def test_a_row_has_no_targets_only_if_its_mask_covers_all_but_the_first_token():
 
 
 def test_no_sample_is_spent_on_a_task_whose_tokens_have_no_targets(monkeypatch):
-    simulated = PilotPool(1, [1], audit_fraction=0.5)
+    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
     simulated.run_step()
     monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
     with mask_all_targets(simulated):

@@ -59,15 +59,20 @@ def test_samples_keep_their_bound_without_another_host(fault):
 
 
 @pytest.mark.parametrize("is_faulty", [False, True])
-def test_a_sample_outlasts_the_steps_that_do_not_wait_for_it(is_faulty, caplog):
-    simulated = PilotPool(2, [1, 1], get_bits=lambda _: 12, audit_fraction=0.5)
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_a_sample_outlasts_the_steps_that_do_not_wait_for_it(worker_count, is_faulty, caplog):
+    """Only a pool without spares waits for the audits of overdue hosts, in a third of its steps."""
+    simulated = PilotPool(
+        2, [worker_count] * 2, get_bits=lambda _: 12, audit_fraction=0.5, has_earlier_norms=True
+    )
     simulated.add_local_workers(0).cost_factor = 5
     for worker in simulated.list_workers(simulated.machines[0]):
         worker.compute.wrong_stage_index = 0 if is_faulty else None
-    for _ in range(14):
-        started_at = simulated.world.time
+    for step in range(1, 15):
+        started_at, is_overdue = simulated.world.time, worker_count == 1 and step % 3 == 0
         simulated.run_unchecked_step()
-        assert simulated.world.time - started_at < 1.3 * SHARD_S or simulated.counters["hold"]
+        limit_s = (1.3 + is_overdue) * SHARD_S
+        assert simulated.world.time - started_at < limit_s or simulated.counters["hold"]
     assert simulated.counters["verification"] >= 2
     assert simulated.get_excluded_hosts() == [simulated.machines[0].name] * is_faulty
     assert ("that two other attempts contradict" in caplog.text) == is_faulty
@@ -119,7 +124,9 @@ def test_hosts_outvote_the_workers_on_a_faulty_peers_machine():
 
 
 def test_a_verifier_that_two_hosts_contradict_is_a_fault_of_the_peer():
-    simulated = PilotPool(1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30)
+    simulated = PilotPool(
+        1, [1, 1], get_bits=lambda step: 6 if step == 1 else 30, has_earlier_norms=True
+    )
     simulated.set_verifier_launch_delay(0)
     simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
     simulated.run_step()

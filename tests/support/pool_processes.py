@@ -25,6 +25,7 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker.canary import create_canary_function
 from tests.support import gated_worker
 from tests.support.links import wait_until
+from tests.support.norm_history import add_earlier_norms
 from tests.support.tasks import TaskRunner
 
 _TIMEOUT_S = 60.0
@@ -68,6 +69,7 @@ class ProcessPool:
                 create_canary_function(runner.run, runner.plan),
             ),
         )
+        add_earlier_norms(self.pool)
         self._transport.serve("worker", POOL_PROTOCOL, self.pool)
 
     def __enter__(self):

@@ -12,6 +12,7 @@ from burstmesh.testbed.simulator.scaled_model import ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.worker.planner import plan_memory
+from tests.support.norm_history import add_earlier_norms
 
 SHARD_S = 8.0
 FAST_MEGABITS_PER_S = 1e5
@@ -22,6 +23,7 @@ class SimulatedPool(PoolSimulation):
     """By default links and memory are ample, so that durations show only the policies.
 
     An attempt has one thread, and so takes `shard_s`, unless `plan` allows more.
+    The first step audits its largest terms, unless `has_earlier_norms`.
     """
 
     def __init__(
@@ -38,6 +40,7 @@ class SimulatedPool(PoolSimulation):
         faults=None,
         get_bits=None,
         evidence_storage=None,
+        has_earlier_norms=False,
         **config,
     ):
         run, engine = create_target_run(shard_count), get_target_engine("mixed")
@@ -63,6 +66,8 @@ class SimulatedPool(PoolSimulation):
             evidence_storage,
         )
         self.process.job_duration_s /= cpus
+        if has_earlier_norms:
+            add_earlier_norms(self.pool)
         self.wait_until(lambda: len(self.pool.manager.list_computing()) == pool_config.workers)
 
     @property

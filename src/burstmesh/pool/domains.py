@@ -43,13 +43,13 @@ def list_exclusion_keys(registration: Registration) -> set[ExclusionKey]:
 def choose_exclusion_keys(faulty_worker: Worker, workers: Iterable[Worker]) -> set[ExclusionKey]:
     """Return the widest keys that cover only the machine of `faulty_worker`, and not all `workers`.
 
-    Equal names and boot ids in different memory domains are those of cloned machines, unless an
-    operator has given the name.
+    Equal names and boot ids with different machine ids are those of cloned machines, unless an
+    operator has given the name. A memory domain would end with the last worker of its machine.
     """
     host_keys = list_host_keys(faulty_worker.registration)
     members, are_covered = [faulty_worker], []
     for worker in workers:
-        if worker.memory_domain == faulty_worker.memory_domain:
+        if worker.machine_id == faulty_worker.machine_id:
             members.append(worker)
         elif not worker.registration.is_aggregator:
             are_covered.append(not host_keys.isdisjoint(list_host_keys(worker.registration)))

@@ -60,10 +60,30 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     core_count, throughput = step.dispatcher.estimate_capacity()
     step_count = reconciler.membership.count_openable_steps(step.topology)
     step_count = max(step_count, len(pool.context.open_generations))
+    step_count = 1 if _is_deadlocked(pool, steps) else step_count
     domains = {worker.memory_domain for worker in workers}
     loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
     has_weights = 2 * len(domains & loaded_domains) > len(domains)
     return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+
+
+def _is_deadlocked(pool: PoolServices, steps: StepList) -> bool:
+    """Return whether the older step awaits only a doubt that no worker of the newer one can end.
+
+    Most hosts can compute the newer step only after the older one has closed.
+    """
+    older, *newer_steps = steps.list_active()
+    if any(assignment.incomplete for assignment in older.scheduler.assignments):
+        return False
+    return any(
+        newer.auditor.has_doubt()
+        and any(assignment.incomplete for assignment in newer.scheduler.assignments)
+        and all(
+            worker in newer.context.bound_workers or pool.estimator.is_silent(worker)
+            for worker in newer.scheduler.list_workers()
+        )
+        for newer in newer_steps
+    )
 
 
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:

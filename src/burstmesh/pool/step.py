@@ -316,7 +316,7 @@ class PoolStep:
     def _handle_total(
         self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
     ) -> None:
-        if self._pool.audits.norms.awaits_reference(assignment.step):
+        if self._pool.audits.norms.awaits_reference(self._context.run, assignment.step):
             self._early_totals.append((assignment, gradient_index, total))
             return
         self.auditor.handle_total(assignment, gradient_index, total)

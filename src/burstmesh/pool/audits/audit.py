@@ -67,6 +67,8 @@ class Audit:
     is_mismatch_logged: bool = False
     is_decided: bool = False
     is_outlier: bool = False
+    is_overdue: bool = False
+    """The totals wait for it, since its machine's turn has passed without a confirmed sample."""
     reason: str | None = None
     """Why the totals wait for it, although nothing points at its own result."""
     task: Task | None = None

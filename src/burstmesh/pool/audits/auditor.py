@@ -2,11 +2,12 @@
 
 Every total lists each contributing attempt's checksum and norm. An audit repeats a task until two
 results agree, and convicts the hosts of the others. It is required, so that the totals wait for it,
-for an outlier, a gradient that is not finite, a suspect host, or `audit_fraction = 1`.
+for an outlier, a gradient that is not finite, a suspect host, a host whose sample is overdue,
+or `audit_fraction = 1`.
 
 The verifier can compute every repetition, so no audit depends on a second host. A worker of the
-pool is tried first if the peer's machine has given one of the results, or if all tasks are audited.
-Two results of the peer's machine are one vote against another host: see `TieBreaker`.
+pool is tried first if the peer's machine has given one of the results, or if one verifier could
+not keep up. Two results of the peer's machine are one vote against another host: see `TieBreaker`.
 """
 
 import logging
@@ -78,6 +79,7 @@ class _AssignmentAudits:
         """Compare the whole norms of complete results.
 
         One wrong term can be the median of a sparse chunk, so the median whole norm is a limit too.
+        A retry's healthy terms would hide those of a faulty attempt, so they end no doubt.
         """
         get_limits = cache(self.norms.get_whole_limits)
         norms = [norm for audit in self.audits.values() if (norm := audit.terms.gradient_norm)]
@@ -86,7 +88,11 @@ class _AssignmentAudits:
             terms = audit.terms
             loss_limit, gradient_limit = get_limits(terms.chunks)
             gradient_limit = min(gradient_limit, max_norm)
-            audit.is_outlier = terms.loss_norm > loss_limit or terms.gradient_norm > gradient_limit
+            audit.is_outlier = (
+                terms.loss_norm > loss_limit
+                or terms.gradient_norm > gradient_limit
+                or (audit.is_outlier and not audit.is_decided and terms.attempt_count > 1)
+            )
 
 
 class Auditor:
@@ -122,9 +128,9 @@ class Auditor:
     def remove_assignment(self, assignment: Assignment) -> None:
         state = self._open.pop(assignment)
         self._shared.norms.assigned_steps.remove(assignment.step)
-        if not assignment.undelivered:
-            has_all_chunks = assignment.gradient_indices.bit_count() == len(self._context.chunks)
-            self._shared.norms.add_medians(assignment.step, state.norms.medians, has_all_chunks)
+        has_all_chunks = assignment.gradient_indices.bit_count() == len(self._context.chunks)
+        if has_all_chunks and not assignment.undelivered:
+            self._shared.norms.add_medians(self._context.run, assignment.step, state.norms.medians)
         for audit in state.audits.values():
             audit.original.is_complete = True
             if audit.is_disputed:
@@ -183,15 +189,14 @@ class Auditor:
             self._open[assignment],
         )
         if is_first:
-            state.norms = self._shared.norms.create_reference(assignment.step)
-            has_reference = self._shared.norms.has_gradient_norms(assignment.step)
-            state.lacks_reference = not has_reference and (
-                self._step.generation > 1 or self._has_empty_shard(assignment)
-            )
+            history, run = self._shared.norms, self._context.run
+            state.norms = history.create_reference(run, assignment.step)
+            state.lacks_reference = not history.has_reference(run, assignment.step)
         assignment.totals[gradient_index] = total.get_checked()
         assignment.incomplete &= ~(1 << gradient_index)
         self._add_terms(assignment, gradient_index, decode_terms(total.terms))
         if is_first:
+            self._choose_overdue_audits(assignment)
             self._choose_samples(assignment)
         if assignment.incomplete:
             return
@@ -199,10 +204,10 @@ class Auditor:
             audit.original.is_complete = True
         state.update_outliers(state.audits.values())
         if state.lacks_reference:
-            audits = [audit for audit in state.audits.values() if audit.terms]
-            for name in ("terms.gradient_norm", "terms.loss_norm") if audits else ():
-                largest = max(audits, key=attrgetter(name))
-                largest.reason = "the pool has no earlier step to compare its norm with"
+            for get_norm in map(attrgetter, ("terms.gradient_norm", "terms.loss_norm")):
+                if audits := list(filter(get_norm, state.audits.values())):
+                    reason = "the pool has no recent step to compare its norm with"
+                    max(audits, key=get_norm).reason = reason
 
     def handle_result(self, worker: Worker, message: AuditResult) -> Audit | None:
         """Return the audit that has received the result of a worker of the pool."""
@@ -265,6 +270,8 @@ class Auditor:
         for attempt in [attempt for assignment in self._open for attempt in assignment.attempts]:
             if not attempt.task.is_audit:
                 self._add_attempt(attempt).is_reported |= attempt.report is not None
+        for assignment in self._open:
+            self._choose_overdue_audits(assignment)
         has_added, queue = False, list[Audit]()
         eligibility = self._scheduler.create_eligibility()
         for audit in self._iterate_audits():
@@ -357,6 +364,8 @@ class Auditor:
             reason = "its host is suspect"
         elif self._shared.ties.can_decide(audit):
             reason = "another host contradicts the verifier"
+        elif audit.is_overdue:
+            reason = "the sample of its host is overdue"
         has_result = audit.terms or (audit.is_reported and not audit.original.is_complete)
         return reason if has_result and audit.assignment in self._open else None
 
@@ -382,7 +391,7 @@ class Auditor:
         prefers_worker = (
             any(map(manager.is_on_peer_machine if has_remote else manager.is_peer_host, parties))
             or any(result.worker is None for result in repetitions)
-            or (context.config.audit_fraction == 1 and is_routine)
+            or ((context.config.audit_fraction == 1 or audit.is_overdue) and is_routine)
         )
         is_late = now > audit.deadline
         return prefers_worker or is_late, not prefers_worker or is_late
@@ -407,15 +416,33 @@ class Auditor:
                 audit.generation, self._shared.sample = self._weights.copy_weights(), audit
                 self._shared.sample_auditor = self
 
-    def _has_empty_shard(self, assignment: Assignment) -> bool:
-        """Shards without targets have no norm, so a minority of the hosts may set the median."""
-        context_length = self._context.model.context_length
-        return not all(has_targets(row[None], context_length) for row in assignment.tokens)
+    def _choose_overdue_audits(self, assignment: Assignment) -> None:
+        """Require one audit of each overdue machine. It can begin together with its attempt."""
+        context, audits = self._context, self._open[assignment].audits.values()
+        if context.config.audit_fraction in (0, 1) or context.run.model.family == "custom":
+            return
+        has_totals = assignment.incomplete != assignment.gradient_indices
+        machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
+        turn_steps = self._shared.rotation.get_turn_steps(machine_count, len(assignment.indices))
+        chosen: dict[str, Audit] = {}
+        for audit in sorted(audits, key=lambda audit: (not audit.is_overdue, len(audit.workers))):
+            audit.is_overdue = False
+            if not audit.is_training or (has_totals and not audit.terms):
+                continue
+            terms = audit.terms
+            worker = terms.get_lineage(next(iter(terms)))[0] if terms else list(audit.workers)[-1]
+            if (
+                worker.machine_id not in chosen
+                and self._shared.rotation.count_unsampled_steps(worker, audit) > turn_steps
+                and self._has_targets(audit)
+            ):
+                chosen[worker.machine_id], audit.is_overdue = audit, True
 
     def _is_worth_sampling(self, audit: Audit) -> bool:
         """A task without targets confirms nothing. Zeros may be wrong, so its tokens decide."""
-        if not audit.terms or audit.terms.loss_norm:
-            return bool(audit.terms)
+        return bool(audit.terms) and bool(audit.terms.loss_norm or self._has_targets(audit))
+
+    def _has_targets(self, audit: Audit) -> bool:
         tokens = audit.assignment.get_tokens(audit.indices)
         return has_targets(tokens, self._context.model.context_length)
 

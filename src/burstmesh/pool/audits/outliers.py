@@ -5,10 +5,13 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from statistics import median_low
 
+from burstmesh.config.run import RunConfig
 from burstmesh.pool.audits.terms import Term
 from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
+_MAX_AGE_STEPS = 2
+"""With two open steps, the previous one may be undelivered. Older medians may be far too high."""
 
 
 class NormReference:
@@ -71,24 +74,28 @@ class NormHistory:
         """The step of each open assignment."""
         self._medians: dict[int, dict[int, float]] = {}
 
-    def awaits_reference(self, step: int) -> bool:
-        """Return whether the first gradient norms before `step` are still being computed."""
-        return (
-            not self.has_gradient_norms(step - 1) and min(self.assigned_steps, default=step) < step
-        )
+    def awaits_reference(self, run: RunConfig, step: int) -> bool:
+        """Return whether `step` has no reference, and an earlier step is still being computed."""
+        return not self._get_latest(run, step, 1) and min(self.assigned_steps, default=step) < step
 
-    def has_gradient_norms(self, last_step: int) -> bool:
-        return len(self._get_latest(last_step)) > 1
+    def has_reference(self, run: RunConfig, step: int) -> bool:
+        return bool(self._get_latest(run, step))
 
-    def create_reference(self, step: int) -> NormReference:
-        return NormReference(self._get_latest(step) | self._get_latest(step - 1))
+    def create_reference(self, run: RunConfig, step: int) -> NormReference:
+        return NormReference(self._get_latest(run, step) | self._get_latest(run, step, 1))
 
-    def add_medians(self, step: int, medians: dict[int, float], has_all_chunks: bool) -> None:
-        """The first medians must be of all chunks, or the others would have no reference."""
-        if has_all_chunks or self.has_gradient_norms(step):
-            self._medians[step] = self._get_latest(step) | medians
+    def add_medians(self, run: RunConfig, step: int, medians: dict[int, float]) -> None:
+        """`medians` are of an assignment of all chunks. One without a gradient is ignored."""
+        if len(medians) > 1:
+            self._medians[step] = self._get_latest(run, step) | medians
             self._medians = dict(sorted(self._medians.items())[-4:])
 
-    def _get_latest(self, last_step: int) -> dict[int, float]:
-        steps = [step for step in self._medians if step <= last_step]
-        return self._medians[max(steps)] if steps else {}
+    def _get_latest(self, run: RunConfig, step: int, min_age_steps: int = 0) -> dict[int, float]:
+        """Return the latest medians that are comparable with the norms of `step`, if any are."""
+        settings = run.get_settings(step)
+        for earlier_step in range(step - min_age_steps, step - _MAX_AGE_STEPS - 1, -1):
+            if medians := self._medians.get(earlier_step):
+                earlier = run.get_settings(earlier_step)
+                has_same_scale = (earlier.batch, earlier.model) == (settings.batch, settings.model)
+                return medians if has_same_scale else {}
+        return {}

@@ -26,13 +26,22 @@ class SampleRotation:
         """The same by failure domain. Machine ids last only as long as a pilot and the peer."""
         self._saved_at = -math.inf
 
+    def get_turn_steps(self, machine_count: int, shard_count: int) -> int:
+        return math.ceil(machine_count / (self._context.config.audit_fraction * shard_count))
+
+    def count_unsampled_steps(self, worker: Worker, audit: Audit) -> int:
+        """Return the steps from the latest confirmed sample of `worker`'s machine to `audit`."""
+        step, key = audit.step_id.step, (worker.machine_id, audit.is_training)
+        domain_step = self._domain_steps.get(_get_domain_key(worker, audit), step)
+        return step - self._machine_steps.get(key, domain_step)
+
     def choose_samples(
         self, audits: Iterable[Audit], step: int, shard_count: int, limit: int
     ) -> list[Audit]:
         """Return at most `limit` of an assignment's `audits`, which have `shard_count` shards.
 
         The credit paces the samples. A machine whose turn has passed needs none, since it may have
-        no task in the steps that have credit.
+        no task in the steps that have credit. An overdue one has a required audit instead.
         """
         if not (rate := self._context.config.audit_fraction * shard_count):
             return []
@@ -41,10 +50,11 @@ class SampleRotation:
         for audit in sorted(audits, key=lambda audit: (len(audit.workers), len(audit.indices))):
             worker = audit.terms.get_lineage(max(audit.terms))[0]
             candidates.setdefault(self._add_machine(worker, audit), []).append(audit)
-        turn_steps = math.ceil(len(candidates) / rate)
+        turn_steps = self.get_turn_steps(len(candidates), shard_count)
         ranked = [
             (index, self._machine_steps[key], audit)
             for key, machine_audits in candidates.items()
+            if not any(audit.is_overdue for audit in machine_audits)
             for index, audit in enumerate(machine_audits)
         ]
         samples: list[Audit] = []
@@ -58,6 +68,8 @@ class SampleRotation:
     def add_confirmation(self, audit: Audit) -> None:
         """Restart the turn of a machine that has computed all of the confirmed `audit`."""
         step, worker = audit.step_id.step, next(iter(audit.workers))
+        if self.count_unsampled_steps(worker, audit) < 0:
+            return  # A required audit of a later step has overtaken this sample.
         self._machine_steps[worker.machine_id, audit.is_training] = step
         self._domain_steps[_get_domain_key(worker, audit)] = step
         if self._context.get_time() > self._saved_at + _SAVE_INTERVAL_S:

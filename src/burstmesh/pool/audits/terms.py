@@ -56,6 +56,10 @@ class TaskTerms(Mapping[int, Term]):
     def loss_norm(self) -> float:
         return self[0].norm if self.chunks & 1 else 0.0
 
+    @property
+    def attempt_count(self) -> int:
+        return len({table.attempts[column] for table, column in self.columns.items()})
+
     def get_lineage(self, gradient_index: int) -> tuple[Worker, ...]:
         table = self._find_table(gradient_index)
         return table.attempts[self.columns[table]].lineage

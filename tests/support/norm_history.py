@@ -1,0 +1,9 @@
+"""For tests whose first step must stream its sums, and audit no task, as later steps do."""
+
+import math
+
+
+def add_earlier_norms(pool):
+    """Give `pool` medians of a step 0. They are infinite, so only step 1 sets its limits."""
+    medians = dict.fromkeys(range(len(pool.context.chunks)), math.inf)
+    pool._audits.norms.add_medians(pool.context.run, 0, medians)
