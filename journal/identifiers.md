@@ -76,7 +76,8 @@ These were checked by reading.
 
 It gave every worker an address of its own, so no stale worker ever reached a new one. Now the workers of a restarted peer get the
 addresses of their predecessors, and links compare handshake fields. `PoolSimulation.restart_peer` leaves chosen workers running. With the session id
-taken out of the handshake, it commits a wrong sum in 24 of 24 runs with one aggregator, and in 3 of 8 with two.
+taken out of the handshake, it committed a wrong first step in 24 of 24 runs with one aggregator, and in 3 of 8 with two. A first step
+is audited now, which turns that into the exclusion of a healthy host, so the test uses the second step.
 
 The model check of a segment claimed and wrote in one move, so it could not see a claimed segment with old values. With two moves, it
 finds the bug as soon as the claim number is the generation. It has 12,869 states instead of 2,835.

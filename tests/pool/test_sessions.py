@@ -15,18 +15,23 @@ from tests.support.pool_simulation import SHARD_S, SimulatedPool
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("is_planted", [False, True])
 def test_sums_of_the_previous_session_never_enter_a_step(monkeypatch, is_planted, seed):
-    """The stale workers retain their sums of step 1, and keep dialing their aggregator."""
+    """The stale workers retain their sums of step 2, and keep dialing their aggregator.
+
+    A session's first step is audited, so the ids must repeat in its second one.
+    """
     if is_planted:
         monkeypatch.setattr(session, "create_session_protocol", lambda _: POOL_PROTOCOL)
     profile = {"aggregator_count": 1}
     simulated = SimulatedPool(3, workers=3, topology="relayed", profile=profile, seed=seed)
     simulated.wait_until(lambda: len(simulated.pool.manager.ready) == 4)
+    simulated.run_step()
     simulated.start_step()
     simulated.wait_until(lambda: simulated.tasks and all(t.parents for t in simulated.tasks))
     simulated.advance_time(0.2)
     stale_workers = simulated.get_computing_workers()
     simulated.restart_peer(stale_workers)
     simulated.wait_until(lambda: len(simulated.pool.manager.ready) == 4)
+    simulated.run_step()
     with pytest.raises(ViolationError, match="is wrong") if is_planted else nullcontext():
         simulated.run_step(max_stall_s=4 * SHARD_S)
     assert all(worker.process.is_alive for worker in stale_workers)
