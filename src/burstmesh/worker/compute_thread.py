@@ -62,6 +62,8 @@ class ComputeThread:
         self._post = post
         self._queue: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._latest: _JobRun | None = None
+        self._running: _JobRun | None = None
+        """The one that the compute thread has begun last. `_latest` may be queued behind it."""
         self._thread_count = 1
         self._has_canary = False
         # A custom model's import or factory may have set context variables that its stages read.
@@ -73,7 +75,7 @@ class ComputeThread:
         self.notify_job()
         self._latest = _JobRun(self._executor, job, listener, self._meter, self._post)
         self._apply_thread_count()
-        self._queue.put(partial(self._latest.execute, self._status))
+        self._queue.put(partial(self._execute_job, self._latest))
 
     def run_canary(
         self, spec: CanarySpec, index: int, on_done: Callable[[bytes, float], None]
@@ -101,9 +103,9 @@ class ComputeThread:
 
     def notify_job(self) -> None:
         self._apply_thread_count()
-        if self._latest and self._latest.is_waiting:
-            with self._latest.condition:
-                self._latest.condition.notify()
+        if (running := self._running) and running.is_waiting:
+            with running.condition:
+                running.condition.notify()
 
     def get_progress(self) -> Progress:
         if self._latest is None:
@@ -144,6 +146,10 @@ class ComputeThread:
             if self._queue.empty():
                 used[start : start + _TOUCH_BYTES : mmap.PAGESIZE] = 0
 
+    def _execute_job(self, job_run: "_JobRun") -> None:
+        self._running = job_run
+        job_run.execute(self._status)
+
     def _run_jobs(self) -> None:
         self._touch_arena()
         while True:
@@ -168,6 +174,7 @@ class _JobRun:
         self._listener = listener
         self._post_callback = post
         self._batched_sums: list[StoredSum] = []
+        self._remaining_sum_count = len(job.gradient_indices)
         chunk_count = len(executor.engine.layout.gradient_chunks)
         self._batch_size = int(np.clip(chunk_count // _MIN_BATCH_COUNT, *_SUM_BATCH_RANGE))
         self._emitter = SumEmitter(job, executor.run.model.engine == "native")
@@ -229,6 +236,7 @@ class _JobRun:
             "blocked", lambda: self._emitter.try_store(gradient_index, packed, term)
         )
         self._batched_sums.append(stored)
+        self._remaining_sum_count -= 1
         # The first sum makes the peer assign routes.
         is_first = not self.job.gradient_indices.mask & ((1 << gradient_index) - 1)
         if is_first or len(self._batched_sums) == self._batch_size:
@@ -238,7 +246,8 @@ class _JobRun:
         if self.job.is_cancelled:
             raise _CancelledError
         self.clock.fraction = fraction
-        self._wait_for("waiting", lambda: self.job.thread_count or None)
+        if self._remaining_sum_count:  # The peer gives a finished attempt no thread.
+            self._wait_for("waiting", lambda: self.job.thread_count or None)
 
     def save_boundary(
         self, shard: int, kind: BoundaryKind, stage_index: int, values: Floats
