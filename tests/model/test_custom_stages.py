@@ -107,6 +107,14 @@ def create_closure(has_random_buffer):
     ]
 
 
+def create_cached_parameter():
+    def add_bias(stage, hidden):
+        return hidden + stage.gate * stage.cache.setdefault("bias", stage.table.exp())
+
+    table, gate = (nn.Parameter(torch.zeros(WIDTH)) for _ in range(2))
+    return [Function(add_bias, table=table, gate=gate, cache={})]
+
+
 def create_shared_mask():
     shared = {}
     return [
@@ -230,6 +238,7 @@ INVALID_BLOCKS = {
     "side_channel": create_side_channel,
     "hidden_side_channel": create_hidden_side_channel,
     "shared_mask": create_shared_mask,
+    "cached_parameter": create_cached_parameter,
     "parameter_alias": lambda: create_aliases(nn.Parameter),
     "buffer_alias": lambda: create_aliases(lambda tensor: tensor),
 }
@@ -321,6 +330,7 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("side_channel", "the loss is .* exchange only one"),
         ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),
+        ("cached_parameter", "a second time.* keep no state"),
         ("parameter_hook", r"the gradient of 1\.bias differs"),
         ("parameter_alias", r"1\.weight and 2\.weight share memory"),
         ("buffer_alias", "shares memory with a parameter"),
@@ -330,6 +340,12 @@ def test_model_that_stages_cannot_compute_is_refused(name, message, precision):
     run = create_custom_run(name, precision)
     with pytest.raises(InputError, match=f"model.factory = .*{message}"):
         create_initial_weights(run, get_layout(run))
+
+
+def test_stored_run_with_a_cached_parameter_stays_open_to_new_members(caplog):
+    run = replace(create_custom_run("cached_parameter"), numerics_version=5)
+    create_initial_weights(run, get_layout(run))
+    assert "trains another model" in caplog.text
 
 
 def test_lstm_has_the_gradient_of_fp32_on_a_cpu_without_bf16_kernels(tmp_path):

@@ -1,5 +1,6 @@
 """Compares the staged computation of a custom model with its plain `nn.Sequential`."""
 
+import logging
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -29,6 +30,8 @@ _REQUIREMENTS = (
     "stages must be deterministic, exchange only one real floating-point tensor, keep no state "
     "between calls, and access parameters as registered attributes, without torch.utils.checkpoint"
 )
+
+logger = logging.getLogger(__name__)
 
 
 def check_custom_model(
@@ -74,9 +77,31 @@ def check_custom_model(
         write_tensor(layout, perturbed_weights, name, parameter.detach().numpy())
     try:
         expected_loss = _compute_plain_gradient(run, modules, tokens)
-    except Exception:  # The perturbed parameters are outside the model's domain.
+    except Exception:  # The perturbed parameters may be outside the model's domain.
+        _check_repeated_pass(run, layout, modules, weights, tokens)
         return
     _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
+
+
+def _check_repeated_pass(
+    run: RunConfig,
+    layout: Layout,
+    modules: nn.Sequential,
+    weights: Floats,
+    tokens: NDArray[np.int32],
+) -> None:
+    """Raise InputError unless the first pass, which had `weights`, can be repeated."""
+    for name, parameter in modules.named_parameters():
+        parameter.detach().copy_(torch.tensor(read_tensor(layout, weights, name)))
+    subject = f"model.factory = {run.model.factory!r}: a second pass of nn.Sequential(*stages)"
+    try:
+        with _report_errors(subject, f"; {_REQUIREMENTS}"):
+            _compute_plain_gradient(run, modules, tokens)
+    except InputError as error:
+        if run.numerics_version >= 6:
+            raise
+        # An earlier release began this run, which must stay open to new members.
+        logger.warning("this run trains another model than its factory's: %s", error)
 
 
 def sample_logits(run: RunConfig, modules: nn.Sequential) -> list[float]:
