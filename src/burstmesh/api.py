@@ -20,6 +20,7 @@ from burstmesh.directory.export import export_stored_run
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
+from burstmesh.model.reloads import detect_reloads
 from burstmesh.peer.vote_digest import find_digest_directory
 from burstmesh.storage.reader import (
     StepReader,
@@ -52,6 +53,7 @@ def load_config(path: _PathLike) -> RunConfig:
     return load_amended_run(Path(path))
 
 
+@detect_reloads()
 def run_local_mesh(
     run: RunConfig,
     directory: _PathLike,
@@ -112,6 +114,7 @@ def list_kept_steps(directory: _PathLike) -> list[int]:
     return [step for step in StoredRun(_get_run_directory(directory)).list_kept_steps() if step]
 
 
+@detect_reloads()
 def export_model(
     directory: _PathLike,
     output_directory: _PathLike,
@@ -128,6 +131,7 @@ def export_model(
     return export_stored_run(path, Path(output_directory), step, tokenizer=source).step
 
 
+@detect_reloads()
 def fork_directory(
     directory: _PathLike,
     new_directory: _PathLike,

@@ -22,11 +22,11 @@ def get_function_sample(run: RunConfig) -> FunctionSample:
     """Return this process's sample, with tolerances. It is empty if `run` needs no comparison."""
     if not run.model.factory or has_legacy_stages(run):
         return ()
-    return _compute_sample_once(replace(run, amendments=()))
+    return compute_sample_once(replace(run, amendments=()))
 
 
 @functools.lru_cache(maxsize=16)
-def _compute_sample_once(run: RunConfig) -> FunctionSample:
+def compute_sample_once(run: RunConfig) -> FunctionSample:
     from burstmesh.model.pytorch.custom_sample import sample_stages
 
     return sample_stages(run, needs_tolerances=True)
