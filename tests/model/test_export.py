@@ -132,7 +132,8 @@ def test_fine_tuned_model_keeps_its_chat_settings(tmp_path):
     tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
     assert stop_ids == [END_OF_TEXT, END_OF_TURN]
     chat = tokenizer.apply_chat_template([{"role": "user", "content": "beta"}], tokenize=False)
-    assert tokenizer.encode(chat) == [BETA, END_OF_TURN]
+    assert tokenizer.encode(chat, add_special_tokens=False) == [BETA, END_OF_TURN]
+    assert tokenizer.encode("beta") == load_tokenizer(str(tmp_path / "source")).encode("beta").ids
     assert transformers.GenerationConfig.from_pretrained(tmp_path / "model").top_k == 3
 
     export_run(create_tokenized_run(tmp_path), tmp_path / "model")
@@ -204,7 +205,9 @@ def test_vocabulary_files_are_exported_with_their_class(tmp_path):
 def test_export_replaces_all_files_of_an_earlier_one_and_no_others(tmp_path):
     run, output = create_tokenized_run(tmp_path), tmp_path / "model"
     export_run(run, output)
-    (output / MANIFEST_FILE_NAME).unlink()  # Earlier releases wrote none, and more other files.
+    manifest = json.loads((output / MANIFEST_FILE_NAME).read_text())
+    manifest["file_names"] += ["special_tokens_map.json", "vocab.json"]  # Of another tokenizer.
+    (output / MANIFEST_FILE_NAME).write_text(json.dumps(manifest))
     for name in ("special_tokens_map.json", "vocab.json", "README.md"):
         (output / name).write_text("{}")
     for options in ({"tokenizer": f"{tmp_path}/source/tokenizer.json"}, {"has_tokenizer": False}):

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from burstmesh.errors import InputError
-from burstmesh.model.huggingface.output_files import stage_export
+from burstmesh.model.huggingface.output_files import MANIFEST_FILE_NAME, stage_export
 from tests.model.test_export import create_tokenized_run, export_run, read_files
 from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run, run_cli, write_run
@@ -58,6 +58,15 @@ def test_model_that_transformers_saved_is_kept(tmp_path, has_export):
     before = read_files(output)
     with pytest.raises(InputError, match=r"model\.safetensors, which no export has listed"):
         export_run(run, output)
+    assert read_files(output) == before
+
+
+def test_model_with_the_config_of_an_export_is_kept(tmp_path):
+    run, output = create_tokenized_run(tmp_path), tmp_path / "model"
+    (export_run(run, output) / MANIFEST_FILE_NAME).unlink()
+    before = read_files(output)
+    with pytest.raises(InputError, match=r"model\.safetensors.*which no export has listed"):
+        export_run(run, output, has_tokenizer=False)
     assert read_files(output) == before
 
 

@@ -68,4 +68,5 @@ def _resolve_pattern(pattern: str, directory: Path) -> str:
 def resolve_source(source: str, directory: Path) -> str:
     """Make `source` absolute if it is a path; return a Hugging Face name unchanged."""
     path = resolve_path(source, directory)
-    return path if source.startswith((".", "~")) or os.path.exists(path) else source
+    is_path = source.startswith((".", "~")) or source.endswith(".json") or os.path.exists(path)
+    return path if is_path else source

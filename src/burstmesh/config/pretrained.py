@@ -3,7 +3,7 @@
 import json
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
@@ -24,6 +24,7 @@ GENERATION_CONFIG_FILE_NAME = "generation_config.json"
 CHAT_TEMPLATE_FILE_NAME = "chat_template.jinja"
 CHAT_TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
 VOCABULARY_FILE_NAMES = ("tokenizer.model", "vocab.json", "merges.txt", "added_tokens.json")
+_ADAPTER_FILE_NAME = "adapter_config.json"
 _SETTINGS_FILE_NAMES = (
     TOKENIZER_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
@@ -41,7 +42,8 @@ _implicit_pins: set[str] = set()
 
 
 def is_local_source(source: str) -> bool:
-    return Path(source).is_absolute() or Path(source).exists()
+    """`resolve_source` has made every path absolute, so the working directory has no effect."""
+    return os.path.isabs(source)
 
 
 def fetch_model_file(source: str, file_name: str) -> Path:
@@ -58,17 +60,37 @@ def fetch_model_file(source: str, file_name: str) -> Path:
         return Path(hf_hub_download(name, file_name, revision=revision or None))
 
 
-def list_model_files(source: str) -> set[str]:
-    """Return the file names of `source`. A failed download cannot tell whether a file is absent."""
+def list_model_files(source: str, needed_names: Sequence[str] = _SETTINGS_FILE_NAMES) -> set[str]:
+    """Return the file names of `source`. A failed download cannot tell whether a file is absent.
+
+    An offline cache may omit any file other than `needed_names`.
+    """
     if is_local_source(source):
         return _list_directory(Path(source))
     from huggingface_hub import constants, list_repo_files
 
     if constants.HF_HUB_OFFLINE:
-        return _list_cached_files(source)
+        return _list_cached_files(source, needed_names)
     name, _, revision = source.partition("@")
     with _use_hub_client(source, "list of files"):
         return set(list_repo_files(name, revision=revision or None))
+
+
+def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
+    """With `needs_listing`, also raise InputError if the files of `source` cannot be listed."""
+    file_names: set[str] = set()
+    try:
+        file_names = list_model_files(source, [_ADAPTER_FILE_NAME])
+    except InputError as error:
+        try:
+            file_names = _list_cached_files(source, [_ADAPTER_FILE_NAME])
+        except InputError:
+            if needs_listing:
+                raise InputError(f"cannot check model.init_from for an adapter: {error}") from error
+    if _ADAPTER_FILE_NAME in file_names:
+        raise InputError(
+            f"{source} has {_ADAPTER_FILE_NAME}: merge the adapter into the weights first"
+        )
 
 
 def select_chat_templates(file_names: Iterable[str]) -> list[str]:
@@ -105,10 +127,10 @@ def cache_export_files(source: str) -> None:
         replace_file(_get_listing_path(snapshot), json.dumps(listing).encode())
 
 
-def _list_cached_files(source: str) -> set[str]:
+def _list_cached_files(source: str, needed_names: Sequence[str]) -> set[str]:
     """A cache holds only what was read, so its content is the list only with further evidence."""
     entries = _inspect_cache(source)
-    unknown_names = [name for name in _SETTINGS_FILE_NAMES if entries[name] is None]
+    unknown_names = [name for name in needed_names if entries[name] is None]
     if snapshot := _find_snapshot(entries):
         if (path := _get_listing_path(snapshot)).exists():
             return set(read_model_json(str(path.parent.absolute()), path.name)["file_names"])
@@ -116,7 +138,8 @@ def _list_cached_files(source: str) -> set[str]:
             return _list_directory(snapshot)
     raise InputError(
         f"HF_HUB_OFFLINE is set, and the cache may lack {', '.join(unknown_names)} of "
-        f"{source!r}; export once without it, or download the whole repository"
+        f"{source!r}; run `burstmesh plan` or `export` once without it, or download the whole "
+        "repository"
     )
 
 
@@ -128,7 +151,7 @@ def _inspect_cache(source: str) -> dict[str, object]:
     with _use_hub_client(source, "cached files"):
         return {
             file_name: try_to_load_from_cache(name, file_name, revision=revision or None)
-            for file_name in (*_SETTINGS_FILE_NAMES, *_UNREAD_FILE_NAMES)
+            for file_name in (*_SETTINGS_FILE_NAMES, *_UNREAD_FILE_NAMES, _ADAPTER_FILE_NAME)
         }
 
 

@@ -28,6 +28,8 @@ class AddedStreams:
         """Returns this lab's files by name. A stream that it lacks is read at its own `files`."""
         self.list_servers: Callable[[str], list[str]] = lambda digest: []
         """Returns the members from which a missing manifest is on its way."""
+        self.on_open: Callable[[AddedStream, TokenStream], None] = lambda added, stream: None
+        """Called once for each stream, before its first use."""
         self.manifests = AddedManifests(manifest_directory)
         self._run = run
         self._directory = manifest_directory
@@ -51,6 +53,7 @@ class AddedStreams:
                     raise UnavailableError(
                         f"{error}; set data.sources.{stream.name} in peer.toml to this lab's copy"
                     ) from None
+                self.on_open(stream, self._streams[stream])
             return self._streams[stream]
 
     def locate_stream(self, stream: AddedStream) -> AddedStream:

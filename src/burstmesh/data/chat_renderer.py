@@ -4,8 +4,10 @@ import re
 from contextlib import suppress
 from functools import partial
 from itertools import product
+from pathlib import Path
 from typing import Any, NamedTuple
 
+from burstmesh.config.locations import resolve_source
 from burstmesh.data.chat_answers import PROBE_PARTS, PROBE_WORD, AnswerFinder, TurnSyntax
 from burstmesh.data.chat_marks import (
     GENERATION_MARK,
@@ -61,9 +63,11 @@ class ChatRenderer:
     """
 
     def __init__(self, options: PrepareOptions) -> None:
-        self._options, source = options, options.tokenizer
+        self._options, source = options, options.resolve_tokenizer()
         model = source if source and not is_tokenizer_file(source) else None
-        location = options.chat_template or model
+        location = (
+            resolve_source(options.chat_template, Path.cwd()) if options.chat_template else model
+        )
         self._template_texts = {
             name: text
             for name in ("default", "tool_use")

@@ -23,7 +23,7 @@ from burstmesh.config.pretrained import (
 from burstmesh.data.chat_marks import remove_marks
 from burstmesh.data.chat_records import RecordError
 from burstmesh.data.files import report_errors
-from burstmesh.data.tokenizer import read_tokenizer_config
+from burstmesh.data.tokenizer import is_tokenizer_file, read_tokenizer_config
 from burstmesh.errors import InputError
 
 GENERATION_VARIABLE = "_generation_mark"
@@ -47,7 +47,7 @@ def read_chat_template(source: str, name: str = "default") -> str | None:
     """Return the template `name` of a model, if it has one. A Jinja file is a default template."""
     is_default = name == "default"
     file_name = f"{CHAT_TEMPLATE_DIRECTORY_NAME}/{name}.jinja"
-    if source.endswith((".jinja", ".j2", ".json")) or Path(source).is_file():
+    if source.endswith((".jinja", ".j2")) or is_tokenizer_file(source):
         if not is_default:
             return None
         path = Path(source)

@@ -6,14 +6,20 @@ They apply to a new run only. A run that has begun must stay resumable and open 
 import logging
 import os
 from collections.abc import Collection, Hashable, Iterable, Sequence
-from contextlib import suppress
 from functools import cache
 from itertools import combinations
+from pathlib import Path
 
 import numpy as np
 from tokenizers import Tokenizer
 
-from burstmesh.config.pretrained import TOKENIZER_FILE_NAME, list_model_files
+from burstmesh.config.locations import resolve_source
+from burstmesh.config.pretrained import (
+    TOKENIZER_FILE_NAME,
+    check_adapter_is_absent,
+    is_local_source,
+    list_model_files,
+)
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import (
     REQUEST_CONCURRENCY,
@@ -68,6 +74,9 @@ def check_sources(
     accepted_files = [file for file, split in matches if split in accepted_splits]
     new_files = [file for file, split in matches if split not in accepted_splits]
     _check_tokenizers(run, new_files, accepted_files)
+    base = run.model.init_from
+    if base and not (accepted_splits or is_local_source(base) or run.model.factory):
+        check_adapter_is_absent(base, needs_listing=True)
 
 
 def check_llmc_versions(manifest: Manifest) -> None:
@@ -144,7 +153,10 @@ def _check_tokenizers(
     configured: dict[str, Tokenizer] = {}
     for key, source in sources.items():
         if source and (new or (all(sources.values()) and not accepted_files)):
-            if isinstance(loaded := _load_configured_tokenizer(source), Tokenizer):
+            # A run that has begun no longer needs its base, and only `export` needs data.tokenizer.
+            is_hub_base = key == "model.init_from" and not is_local_source(source)
+            loaded = _load_configured_tokenizer(source, is_hub_base and not accepted_files)
+            if isinstance(loaded, Tokenizer):
                 configured[f"{key} = {source!r}"] = loaded
             elif loaded:
                 vocabularies[f"{key} = {source!r}"] = loaded
@@ -230,7 +242,9 @@ def _load_named_tokenizers(
     for name, index in first_indices.items() if has_others or len(first_indices) > 1 else ():
         subject = f"{all_files[index].location} (tokenizer {name!r})"
         try:
-            (accepted if index < len(accepted_files) else new)[subject] = load_tokenizer(name)
+            (accepted if index < len(accepted_files) else new)[subject] = load_tokenizer(
+                resolve_source(name, Path.cwd())
+            )
         except InputError:
             for other_name, other_index in first_indices.items():
                 if other_name != name and max(index, other_index) >= len(accepted_files):
@@ -244,14 +258,21 @@ def _load_named_tokenizers(
     return accepted, new
 
 
-def _load_configured_tokenizer(source: str) -> Tokenizer | dict[int, str] | None:
+def _load_configured_tokenizer(
+    source: str, needs_listing: bool
+) -> Tokenizer | dict[int, str] | None:
     """Return only the vocabulary if `source` has no tokenizer.json, and None if it has neither."""
     try:
         return load_tokenizer(source)
     except InputError:
         file_names: set[str] = set()
-        with suppress(InputError):  # A lab that never exports needs no tokenizer.
+        try:
             file_names = set() if is_tokenizer_file(source) else list_model_files(source)
+        except InputError as error:
+            if needs_listing:
+                raise InputError(
+                    f"cannot compare the tokenizer of model.init_from with the corpus's: {error}"
+                ) from error
         if TOKENIZER_FILE_NAME in file_names:
             raise
     return read_vocabulary(source, file_names)

@@ -111,7 +111,9 @@ class _PrepareJob:
         tokenizer = parse_tokenizer(output.tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
         # A corpus keeps its separator, which an earlier release may have chosen differently.
         try:
-            eos_token = options.eos_token or select_default_separator(tokenizer, options.tokenizer)
+            eos_token = options.eos_token or select_default_separator(
+                tokenizer, options.resolve_tokenizer()
+            )
         except InputError:
             if not state.eos_token:
                 raise

@@ -161,10 +161,10 @@ class OutputDirectory:
         """Return the content of the output's tokenizer.json, after checking it and its source."""
         state, options, path = self.state, self._options, self.path / TOKENIZER_FILE_NAME
         content = self._read_file(TOKENIZER_FILE_NAME)
-        if options.tokenizer:
-            source = read_tokenizer_file(options.tokenizer)
-            tokenizer, source_hash = parse_tokenizer(source, options.tokenizer), hash_to_hex(source)
-            tokenizer = add_declared_tokens(tokenizer, options.tokenizer)
+        if location := options.resolve_tokenizer():
+            source = read_tokenizer_file(location)
+            tokenizer, source_hash = parse_tokenizer(source, location), hash_to_hex(source)
+            tokenizer = add_declared_tokens(tokenizer, location)
             conflict = f"another version of the tokenizer {options.tokenizer}"
         elif options.vocab_size:
             select_batches = read_first_batches if state.legacy_group_count else sample_batches

@@ -11,6 +11,7 @@ import msgspec
 from blake3 import blake3
 from tokenizers import Tokenizer
 
+from burstmesh.config.locations import resolve_source
 from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data.files import FILE_LIST_SUFFIX, File, report_errors
 from burstmesh.data.text import TextFormat
@@ -38,6 +39,10 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     chat_template: str | None = None
     allow_unknown: bool = False
     """It only lifts a refusal, so a resumed command may change it."""
+
+    def resolve_tokenizer(self) -> str | None:
+        """Return an absolute path or a Hugging Face name. The option is stored as it was given."""
+        return self.tokenizer and resolve_source(self.tokenizer, Path.cwd())
 
 
 class ChatFormat(msgspec.Struct, frozen=True):

@@ -29,6 +29,7 @@ from burstmesh.config.pretrained import (
     TOKENIZER_FILE_NAME,
     cache_export_files,
     fetch_model_file,
+    is_local_source,
     list_model_files,
     read_model_json,
 )
@@ -58,7 +59,7 @@ _PROBE_TEXT = "The Quick brown fox, 12345 cafés.\n\n  It's done!"
 
 
 def is_tokenizer_file(source: str) -> bool:
-    return source.endswith(".json") or Path(source).is_file()
+    return source.endswith(".json") or (is_local_source(source) and Path(source).is_file())
 
 
 def read_tokenizer_file(source: str) -> bytes:

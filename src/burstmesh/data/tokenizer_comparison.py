@@ -66,8 +66,8 @@ def copy_rules(tokenizer: Tokenizer, source: Tokenizer) -> Tokenizer:
 
 def _generate_probe_texts(tokenizer: Tokenizer, added_ids: set[int]) -> Iterator[str]:
     """Cover every character, the boundaries of pre-tokenizers, and every token."""
-    # Variants of one model differ in how they treat a space at the start of a text.
     yield from ("a" + "".join(fragments) for fragments in product(_FRAGMENTS, repeat=3))
+    yield from map("".join, product(_FRAGMENTS, repeat=2))  # The start of a text has own rules.
     characters = (chr(code) for code in range(0x20000))
     assigned = [item for item in characters if unicodedata.category(item) not in ("Cn", "Cs", "Co")]
     ids = sorted(set(tokenizer.get_vocab().values()) - added_ids)

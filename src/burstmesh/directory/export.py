@@ -6,13 +6,19 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from burstmesh.config.amendments import list_added_streams, relocate_streams, select_effective
+from burstmesh.config.amendments import (
+    list_added_streams,
+    list_phases,
+    relocate_streams,
+    select_effective,
+)
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_point
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.pretrained import ExportDtype
 from burstmesh.config.run import Amendments
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import NoMatchError
+from burstmesh.data.formats import CHAT_FORMAT
 from burstmesh.data.manifest import Manifest, Split, list_splits
 from burstmesh.data.stream import TokenStream
 from burstmesh.directory.amendments import get_trained_run, read_stream_locations
@@ -22,8 +28,13 @@ from burstmesh.errors import InputError, MiscomputationError, UnavailableError
 from burstmesh.memory import check_spill_files
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
-from burstmesh.model.huggingface.directory import write_export
-from burstmesh.model.huggingface.provenance import check_stored_function, read_provenance
+from burstmesh.model.huggingface.directory import SourceComparison, write_export
+from burstmesh.model.huggingface.provenance import (
+    Provenance,
+    check_stored_function,
+    check_stream_ends,
+    read_provenance,
+)
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import view_segment
 from burstmesh.storage.reader import StoredRun
@@ -65,8 +76,10 @@ def export_stored_run(
         if step is None:
             _check_state_is_fetched(stored, state.step)
         amendments = select_effective(state.run.amendments, state.step)
-        changes, max_unread_token = (
-            _compare_sources(stored, amendments) if has_tokenizer else ({}, None)
+        provenance = read_provenance(path, stored.identity.fingerprint) or Provenance()
+        sources = _compare_sources(stored, amendments, provenance) if has_tokenizer else None
+        lengths = (
+            phase.settings.model.context_length for phase in list_phases(state.run, state.step)
         )
         token_ids = write_export(
             get_trained_run(path, state.run.apply_model_amendments(state.step), state.step),
@@ -78,9 +91,9 @@ def export_stored_run(
             has_tokenizer=has_tokenizer,
             max_context_length=max_context_length,
             dtype=dtype,
-            provenance=read_provenance(path, stored.identity.fingerprint),
-            source_changes=changes,
-            max_unread_token=max_unread_token,
+            max_trained_length=max(lengths, default=0),
+            provenance=provenance,
+            sources=sources,
             check_weights=partial(_check_weights, weights, weights_hash),
         )
     return ExportResult(state.step, token_ids)
@@ -126,40 +139,43 @@ def _check_state_is_fetched(stored: StoredRun, restored_step: int) -> None:
 
 
 def _compare_sources(
-    stored: StoredRun, amendments: Amendments
-) -> tuple[dict[str, str], int | None]:
-    """Describe, by name, how sources differ from their manifests, in sizes or at either end.
+    stored: StoredRun, amendments: Amendments, provenance: Provenance
+) -> SourceComparison:
+    """Compare the sources with their manifests, in sizes and at either end.
 
-    Absent files are no change: an export may need no corpus. Also return the highest token id in
-    the sources that are absent or differ.
+    Absent files are no change: an export may need no corpus.
     """
     run = stored.identity.run
     path, digest = Path(run.data.manifest or ""), stored.identity.fields["corpus"]
     sources = [(split, path, digest) for split in list_splits(run) if not split.is_held_out]
+    format_keys = {split.name: split.name for split, *_ in sources}
     if amendments and is_peer_directory(stored.path):
         amendments = relocate_streams(amendments, read_stream_locations(stored.path))
     for added in list_added_streams(amendments):
         if added.digest and not added.is_held_out:
+            format_keys[added.name] = added.digest
             split = Split(added.name, f"the files of source {added.name!r}", added.files)
             sources.append(
                 (split, AddedManifests(stored.path).get_path(added.digest), added.digest)
             )
-    changes, unread_tokens = {}, []
+    recorded = provenance.source_formats
+    formats = {name: recorded[key] for name, key in format_keys.items() if key in recorded}
+    changes, unread_tokens, unknown_chats = {}, [], []
     for split, path, digest in sources:
         if not path.exists():
             continue
-        max_tokens = []
+        entries = []
         try:
             if (manifest := Manifest(path)).digest.hex() != digest:
                 raise InputError(
                     f"{path} describes another corpus than the one that the run was trained on"
                 )
-            max_tokens = [entry.max_token for entry in manifest.entries if split.has_entry(entry)]
-            stream = TokenStream(run, manifest, split)
-            for start in (0, stream.token_count - 1):
-                stream.read_tokens(start, 1)
+            entries = list(filter(split.has_entry, manifest.entries))
+            check_stream_ends(TokenStream(run, manifest, split))
         except InputError as error:
-            unread_tokens += max_tokens
+            unread_tokens += [entry.max_token for entry in entries]
             if not isinstance(error, NoMatchError | UnavailableError):
                 changes[split.name] = str(error)
-    return changes, max(unread_tokens, default=None)
+            if split.name not in formats and any(e.array.format == CHAT_FORMAT for e in entries):
+                unknown_chats.append(str(error))
+    return SourceComparison(changes, formats, max(unread_tokens, default=None), unknown_chats)

@@ -148,7 +148,7 @@ def open_run(
             )
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_initial_state, run, layout, path, weights_hash)
-        record_provenance(run, path, identity.fingerprint, store.log.head.step > 0)
+        record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
         if run.model.factory and not run.model.init_from and not restored.snapshot_step:
             _store_initial_weights(run, layout, directory.path, weights_hash)
         return OpenRun(identity, corpus, directory, store, restored)

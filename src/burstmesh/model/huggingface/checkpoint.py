@@ -1,6 +1,5 @@
 """Import of a checkpoint's weights. Every stored tensor is either used or refused by name."""
 
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -10,9 +9,9 @@ from safetensors import SafetensorError, safe_open
 from burstmesh.config.pretrained import (
     CONFIG_FILE_NAME,
     WEIGHTS_FILE_NAME,
+    check_adapter_is_absent,
     fetch_model_file,
     is_local_source,
-    list_model_files,
     read_model_json,
 )
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
@@ -105,13 +104,8 @@ def _check_source_config(model: ModelConfig, source: str) -> bool:
         if not Path(source, CONFIG_FILE_NAME).exists():
             return model.tie_embeddings
     else:
-        file_names: set[str] = set()
-        with suppress(InputError):  # An offline cache may have the weights and no list of files.
-            file_names = list_model_files(source)
-        if "adapter_config.json" in file_names:
-            raise InputError(
-                f"{source} has adapter_config.json: merge the adapter into the weights first"
-            )
+        # A new run has had the listing, and a lab that joins it may have only the weights.
+        check_adapter_is_absent(source, needs_listing=False)
     shape = read_pretrained_shape(source)
     if conflict := find_shape_conflict(msgspec.to_builtins(model), shape, source):
         raise InputError(conflict)

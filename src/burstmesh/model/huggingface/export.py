@@ -90,7 +90,7 @@ def export_model(
         # Null overrides the defaults of transformers, which are the ids of other tokenizers.
         **{key: (token_ids or {}).get(key) for key in _TOKEN_ID_FIELDS},
     }
-    if model.pad_token_id is not None:  # It is part of the model, whatever the tokenizer pads with.
+    if model_type != "gpt2":  # It selects the embedding row that gets no gradient.
         config["pad_token_id"] = model.pad_token_id
     write_json(output_directory / CONFIG_FILE_NAME, config)
 
@@ -111,7 +111,7 @@ def get_position_limit(model: ModelConfig) -> int:
     return max(limit or 0, model.context_length)  # An amendment may have raised the length.
 
 
-def set_position_limit(run: RunConfig, limit: int | None) -> RunConfig:
+def set_position_limit(run: RunConfig, limit: int | None, max_trained_length: int) -> RunConfig:
     """Return `run` with the position limit `limit`, or else its own, stated in the config."""
     model = run.model
     if limit and (model.family != "llama" or limit < model.context_length):
@@ -119,7 +119,8 @@ def set_position_limit(run: RunConfig, limit: int | None) -> RunConfig:
             f"--max-context-length {limit} needs a Llama model, "
             f"and must be at least model.context_length = {model.context_length}"
         )
-    return replace(run, model=replace(model, max_context_length=limit or get_position_limit(model)))
+    limit = limit or max(get_position_limit(model), max_trained_length)
+    return replace(run, model=replace(model, max_context_length=limit))
 
 
 def write_json(path: Path, value: Mapping[str, Any]) -> None:

@@ -6,13 +6,13 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from burstmesh.config.pretrained import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME, read_model_json
+from burstmesh.config.pretrained import CONFIG_FILE_NAME, WEIGHTS_FILE_NAME
 from burstmesh.data.files import report_errors
 from burstmesh.durable_files import create_directories, sync_path
 from burstmesh.errors import InputError
@@ -66,8 +66,6 @@ def _check_replaced_files(directory: Path) -> None:
         weights_path = directory / WEIGHTS_FILE_NAME
         if weights_path.exists() and _hash_file(weights_path) != manifest.weights_digest:
             names.add(WEIGHTS_FILE_NAME)
-    elif _is_legacy_export(directory):
-        return
     if names:
         raise InputError(
             f"--output {directory} holds {', '.join(sorted(names))}, which no export has listed in "
@@ -80,20 +78,6 @@ def _list_export_files(directory: Path) -> set[str]:
     roots = [directory / name for name in FILE_NAMES if os.path.lexists(directory / name)]
     paths = (path for root in roots for path in (root, *root.rglob("*")))
     return {str(p.relative_to(directory)) for p in paths if p.is_symlink() or not p.is_dir()}
-
-
-def _is_legacy_export(directory: Path) -> bool:
-    """Recognize the export of a release that wrote no manifest by its config.json.
-
-    That of a custom model has none, and cannot be told from a user's own checkpoint.
-    """
-    with suppress(InputError):
-        config = read_model_json(str(directory), CONFIG_FILE_NAME)
-        is_own_config = (
-            config.get("torch_dtype") == "float32" and "transformers_version" not in config
-        )
-        return is_own_config and (directory / WEIGHTS_FILE_NAME).is_file()
-    return False
 
 
 def _remove_stale_staging_directories(staging_directory: Path) -> None:

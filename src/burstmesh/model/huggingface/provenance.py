@@ -1,4 +1,4 @@
-"""What a run's tokenizer and base model were when it began. Its config has only their locations."""
+"""What a run's tokenizer, base model and sources were. Its config has only their locations."""
 
 import logging
 from contextlib import suppress
@@ -9,6 +9,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 
+from burstmesh.config.amendments import AddedStream
 from burstmesh.config.pretrained import (
     TOKENIZER_FILE_NAME,
     VOCABULARY_FILE_NAMES,
@@ -17,7 +18,10 @@ from burstmesh.config.pretrained import (
     list_model_files,
 )
 from burstmesh.config.run import RunConfig
+from burstmesh.data.corpus import Corpus
 from burstmesh.data.files import report_errors
+from burstmesh.data.prepare_state import find_prepared_corpora
+from burstmesh.data.stream import TokenStream
 from burstmesh.data.tokenizer import is_tokenizer_file, load_tokenizer
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
@@ -26,6 +30,7 @@ from burstmesh.model.function_sample import (
     describe_function_change,
     get_function_sample,
 )
+from burstmesh.model.huggingface.separator import SourceFormat, describe_source
 from burstmesh.model.huggingface.tokenizer import (
     GenerationSettings,
     find_tokenizer_source,
@@ -50,21 +55,41 @@ class Provenance(msgspec.Struct, frozen=True, kw_only=True):
     base_generation: GenerationSettings | None = None
     function_sample: FunctionSample = ()
     """Of a custom model."""
+    source_formats: dict[str, SourceFormat] = {}
+    """Of the prepared sources: by digest if an amendment added them, and otherwise by name."""
 
 
-def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes, has_steps: bool) -> None:
-    """Record the sources of the run in `directory` once, and cache those on Hugging Face.
+def record_provenance(
+    run: RunConfig, directory: Path, fingerprint: bytes, has_steps: bool, corpus: Corpus
+) -> None:
+    """Record each source of the run in `directory` once, and cache those on Hugging Face.
 
-    Training needs none of them, so no failure stops it. But a custom model must keep its function
-    once the directory `has_steps`.
+    A source that an amendment adds is recorded when `corpus` opens it. Training needs no record,
+    so no failure stops it. But a custom model must keep its function once the directory
+    `has_steps`.
     """
     function_sample = get_function_sample(run)
-    if stored := read_provenance(directory, fingerprint):
-        if has_steps:
-            check_stored_function(run, directory, fingerprint, function_sample)
-        elif stored.function_sample != function_sample:
-            _save_provenance(directory, replace(stored, function_sample=function_sample))
-        return
+    stored = read_provenance(directory, fingerprint)
+    provenance = stored or _describe_inputs(run, fingerprint)
+    if stored and has_steps:
+        check_stored_function(run, directory, fingerprint, function_sample)
+    else:
+        provenance = replace(provenance, function_sample=function_sample)
+    for stream in corpus.streams:
+        provenance = _add_source(provenance, run, stream.split.name, stream)
+    has_inputs = run.model.init_from or run.data.tokenizer or provenance.tokenizer_digest
+    if provenance != stored and (has_inputs or function_sample or provenance.source_formats):
+        _save_provenance(directory, provenance)
+
+    def record_added_source(added: AddedStream, stream: TokenStream) -> None:
+        nonlocal provenance
+        if (updated := _add_source(provenance, run, added.digest or "", stream)) != provenance:
+            _save_provenance(directory, provenance := updated)
+
+    corpus.added_streams.on_open = record_added_source
+
+
+def _describe_inputs(run: RunConfig, fingerprint: bytes) -> Provenance:
     tokenizer_digest = base_generation = None
     if base := run.model.init_from:
         with suppress(InputError):
@@ -73,15 +98,30 @@ def record_provenance(run: RunConfig, directory: Path, fingerprint: bytes, has_s
     with suppress(InputError):
         if source := find_tokenizer_source(run):
             tokenizer_digest = hash_tokenizer(source)
-    if not (base or run.data.tokenizer or tokenizer_digest or function_sample):
-        return
-    provenance = Provenance(
+    return Provenance(
         fingerprint=fingerprint.hex(),
         tokenizer_digest=tokenizer_digest,
         base_generation=base_generation,
-        function_sample=function_sample,
     )
-    _save_provenance(directory, provenance)
+
+
+def _add_source(
+    provenance: Provenance, run: RunConfig, key: str, stream: TokenStream
+) -> Provenance:
+    if not key or key in provenance.source_formats or stream.split.is_held_out:
+        return provenance
+    with suppress(InputError):
+        if corpora := find_prepared_corpora(stream.files):
+            check_stream_ends(stream)
+            formats = provenance.source_formats | {key: describe_source(run, stream.files, corpora)}
+            return replace(provenance, source_formats=formats)
+    return provenance
+
+
+def check_stream_ends(stream: TokenStream) -> None:
+    """Raise InputError if its first or last block differs from the manifest."""
+    for start in (0, stream.token_count - 1):
+        stream.read_tokens(start, 1)
 
 
 def _save_provenance(directory: Path, provenance: Provenance) -> None:

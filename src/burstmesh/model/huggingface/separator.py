@@ -1,12 +1,13 @@
 """The special tokens that a run's corpus has between its documents."""
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import cast
 
+import msgspec
 import numpy as np
 from tokenizers import AddedToken, Tokenizer
 
@@ -26,6 +27,19 @@ _UNKNOWN_TOKENS = ("<unk>", "[UNK]")
 logger = logging.getLogger(__name__)
 
 
+class SourceFormat(msgspec.Struct, frozen=True):
+    """What `prepare` states about the files of one source. provenance.json stores it."""
+
+    separator_ids: list[int]
+    answer_stop_ids: list[int]
+    has_special_tokens: bool
+    """Whether special tokens may also occur within documents."""
+    chat_format: ChatFormat | None
+    """The last one that has a template."""
+    sampled_ids: list[int] = []
+    """With `has_special_tokens`, the added tokens that occur at either end of the source."""
+
+
 @dataclass(frozen=True)
 class DocumentFormat:
     prefix_ids: list[int]
@@ -40,19 +54,40 @@ class DocumentFormat:
     """That of the last source that `prepare --format chat` has rendered."""
 
 
+def describe_source(
+    run: RunConfig, files: Sequence[File], corpora: Sequence[PreparedCorpus]
+) -> SourceFormat:
+    """`corpora` are the prepared ones among the `files` of a source."""
+    answer_stop_ids: list[int] = []
+    chat_format, sampled_ids = None, []
+    for corpus in corpora:
+        if chat := corpus.chat_format:
+            chat_format = chat if chat.template or chat.tool_template else chat_format
+            ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
+            answer_stop_ids[:0] = [index for index in ids if index is not None]
+    if has_special_tokens := any(corpus.has_special_tokens for corpus in corpora):
+        added_ids = {i for corpus in corpora for i in corpus.tokenizer.get_added_tokens_decoder()}
+        sampled_ids = sorted(added_ids.intersection(_count_tokens(files, run)))
+    separator_ids = [_get_separator_id(corpus.tokenizer, corpus.eos_token) for corpus in corpora]
+    return SourceFormat(
+        separator_ids, answer_stop_ids, has_special_tokens, chat_format, sampled_ids
+    )
+
+
 def find_document_format(
     run: RunConfig,
     tokenizer: Tokenizer,
     declared_ids: Sequence[int],
     eos_token: str | None,
-    corpus_change: str | None = None,
+    source_changes: Mapping[str, str],
+    recorded_formats: Mapping[str, SourceFormat],
 ) -> DocumentFormat:
     """Read the format from the corpus. `eos_token` overrides its separator.
 
     `declared_ids` are the stop tokens that the tokenizer's own files name. They are only
     candidates: a chat model's tokenizer names the end of a turn, for example.
-    With `corpus_change`, `run` omits the files of sources that now hold another corpus.
-    The sources that can be read count even if others cannot.
+    `run` omits the files of the sources in `source_changes`, which now hold another corpus.
+    The sources that can be read, or are in `recorded_formats`, count even if others cannot.
     """
     given_ids = [_get_separator_id(tokenizer, eos_token)] if eos_token else []
     special_ids = [
@@ -60,50 +95,50 @@ def find_document_format(
         for index, token in sorted(tokenizer.get_added_tokens_decoder().items())
         if token.special and token.content not in _UNKNOWN_TOKENS
     ]
-    prefix_ids = _get_prefix_ids(tokenizer)
-    files, corpora, errors = _read_sources(run)
-    errors = [InputError(corpus_change), *errors] if corpus_change else errors
+    prefix_ids = get_prefix_ids(tokenizer)
+    stated_ids = [] if run.data.separator_token_id is None else [run.data.separator_token_id]
+    files, corpora, formats, errors = _read_sources(run, source_changes, recorded_formats)
     corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
-    failures = [error for error in errors if not (corpora and isinstance(error, NoMatchError))]
-    is_plain_text = corpora and not any(corpus.has_special_tokens for corpus in corpora)
+    failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
+    chat_formats = [item.chat_format for item in formats if item.chat_format]
+    chat_format = chat_formats[-1] if chat_formats else None
     try:
         if failures:
             raise failures[0]
-        counts = {} if is_plain_text else _count_tokens(files, run)
+        counts = {} if formats else _count_tokens(files, run)
     except InputError as error:
-        if not given_ids and len({*special_ids, *declared_ids}) > 1:
+        known_ids = given_ids or ([] if formats else stated_ids)
+        if not known_ids and len({*special_ids, *declared_ids}) > 1:
             raise InputError(
                 f"cannot read the document separator from the corpus: {error}; "
                 "name it with --eos-token"
             ) from error
-        if not given_ids and (special_ids or declared_ids):
+        if not known_ids and (special_ids or declared_ids):
             logger.warning(
                 "note: the stop token is the tokenizer's only special one, since the corpus cannot "
                 "be read (%s); --eos-token names another",
                 error,
             )
         prefix_ids = prefix_ids if run.model.init_from else []
-        separator_ids = given_ids or special_ids or list(declared_ids)
-        return DocumentFormat(prefix_ids, separator_ids, added_tokens, corpus_tokenizer)
+        separator_ids = known_ids or special_ids or list(declared_ids)
+        return DocumentFormat(
+            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format
+        )
     if errors and not given_ids:
         logger.warning(
             "note: the stop tokens are those of the remaining sources (%s); --eos-token names "
             "another",
             errors[0],
         )
-    corpus_prefix_ids = prefix_ids if counts.keys() >= {*prefix_ids} else []
-    if corpora:
-        prepared_ids = [_get_separator_id(c.tokenizer, c.eos_token) for c in corpora]
+    sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
+    corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
+    if formats:
+        separator_ids = [index for item in reversed(formats) for index in item.answer_stop_ids]
+        separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
-        turn_ids = [] if is_plain_text else list(declared_ids)
-        separator_ids, chat_format = prepared_ids + turn_ids, None
-        for corpus in corpora:
-            if corpus.chat_format:
-                chat_format = corpus.chat_format if corpus.chat_format.template else chat_format
-                answer_ids = map(corpus.tokenizer.token_to_id, corpus.chat_format.stop_tokens)
-                separator_ids[:0] = [index for index in answer_ids if index is not None]
+        separator_ids += declared_ids if any(item.has_special_tokens for item in formats) else []
         return DocumentFormat(
             corpus_prefix_ids,
             given_ids or separator_ids,
@@ -112,28 +147,41 @@ def find_document_format(
             chat_format,
         )
     candidate_ids = list(declared_ids)
-    with suppress(InputError):
-        candidate_ids.append(_get_separator_id(tokenizer, None))
+    if not stated_ids:
+        with suppress(InputError):
+            candidate_ids.append(_get_separator_id(tokenizer, None))
     # A corpus may also separate documents with any other special token, such as the prefix.
     found_ids = [index for index in special_ids if index in counts]
     found_ids.sort(key=lambda index: (index in prefix_ids, -counts[index]))
-    separator_ids = [index for index in candidate_ids if index in counts] or found_ids[:1]
-    return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids)
+    separator_ids = stated_ids + [index for index in candidate_ids if index in counts]
+    return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or found_ids[:1])
 
 
-def _read_sources(run: RunConfig) -> tuple[list[File], list[PreparedCorpus], list[InputError]]:
-    """Return the files and prepared corpora of the readable sources, and the others' errors."""
+def _read_sources(
+    run: RunConfig, source_changes: Mapping[str, str], recorded_formats: Mapping[str, SourceFormat]
+) -> tuple[list[File], list[PreparedCorpus], list[SourceFormat], list[InputError]]:
+    """Return the files and prepared corpora of the readable sources, and all known formats.
+
+    Also return the errors of the sources that are neither readable nor recorded.
+    """
     files: list[File] = []
     corpora: dict[str, PreparedCorpus] = {}
-    errors = []
+    formats, errors = [], []
     for source in run.data.list_sources():
+        source_format = recorded_formats.get(source.name)
         try:
+            if source.name in source_changes:
+                raise InputError(source_changes[source.name])
             source_files = list_token_files(source.files or ())
-            corpora |= {corpus.location: corpus for corpus in find_prepared_corpora(source_files)}
+            source_corpora = find_prepared_corpora(source_files)
+            corpora |= {corpus.location: corpus for corpus in source_corpora}
             files += source_files
+            if source_corpora and not source_format:
+                source_format = describe_source(run, source_files, source_corpora)
         except InputError as error:
-            errors.append(error)
-    return files, list(corpora.values()), errors
+            errors += [] if source_format else [error]
+        formats += [source_format] if source_format else []
+    return files, list(corpora.values()), formats, errors
 
 
 def _match_corpus_rules(
@@ -213,7 +261,7 @@ def _find_missing_tokens(
     return missing_tokens
 
 
-def _get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
+def get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
     encoding = tokenizer.encode("a")
     return list(encoding.ids[: len(list(takewhile(bool, encoding.special_tokens_mask)))])
 

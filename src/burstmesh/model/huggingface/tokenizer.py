@@ -12,7 +12,7 @@ import json
 import logging
 import os
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -46,8 +46,10 @@ from burstmesh.data.tokenizer_comparison import read_vocabulary
 from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import get_position_limit, write_json
 from burstmesh.model.huggingface.separator import (
+    SourceFormat,
     check_vocabulary,
     find_document_format,
+    get_prefix_ids,
     iterate_prepared_corpora,
 )
 
@@ -71,8 +73,15 @@ _GENERIC_CLASS = "PreTrainedTokenizerFast"
 _CHAT_SETTINGS = ("chat_template", "response_schema", "response_template")
 _BATCH_SETTINGS = ("padding_side", "truncation_side")
 _TOKEN_ROLES = ("bos", "eos", "pad", "unk", "sep", "cls", "mask")
+_TOKEN_ID_FIELDS = ("bos_token_id", "eos_token_id", "pad_token_id")
 _SAMPLING_FIELDS = ("do_sample", "temperature", "top_k", "top_p", "min_p", "repetition_penalty")
-_GENERATION_FIELDS = ("bos_token_id", "eos_token_id", "pad_token_id", *_SAMPLING_FIELDS)
+"""Older models have these in config.json."""
+_METADATA_FIELDS = ("_from_model_config", "transformers_version")
+_TEMPLATE_FILE_NAMES = {
+    "default": CHAT_TEMPLATE_FILE_NAME,
+    "tool_use": f"{CHAT_TEMPLATE_DIRECTORY_NAME}/tool_use.jinja",
+}
+"""The templates that transformers selects by itself."""
 _QWEN2_PATTERN = (
     r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*"
     r"|\s*[\r\n]+|\s+(?!\S)|\s+"
@@ -99,8 +108,16 @@ class _SourceFiles:
         return read_model_json(self._location, name) if name in self.names else {}
 
     def read_generation_settings(self) -> GenerationSettings:
-        settings = self.read_json(CONFIG_FILE_NAME) | self.read_json(GENERATION_CONFIG_FILE_NAME)
-        return {key: settings[key] for key in _GENERATION_FIELDS if key in settings}
+        config = self.read_json(CONFIG_FILE_NAME)
+        settings = {k: config[k] for k in (*_TOKEN_ID_FIELDS, *_SAMPLING_FIELDS) if k in config}
+        settings |= self.read_json(GENERATION_CONFIG_FILE_NAME)
+        return {key: value for key, value in settings.items() if key not in _METADATA_FIELDS}
+
+    def read_selected_templates(self) -> dict[str, str | None]:
+        return {
+            name: read_chat_template(self._location, name) if self._location else None
+            for name in _TEMPLATE_FILE_NAMES
+        }
 
     def read_chat_templates(self) -> str:
         """Return the text of all chat templates."""
@@ -146,6 +163,26 @@ def _is_copy_of_base(source: str, base: str) -> bool:
         return False
     if not {TOKENIZER_FILE_NAME, TOKENIZER_CONFIG_FILE_NAME} <= _SourceFiles(base).names:
         return False
+    return _has_equal_ids(source, base)
+
+
+def _is_base_tokenizer(source: str | Tokenizer, base: str | None) -> bool:
+    """Return whether `source` has the ids and the chat templates of `base`, with any settings."""
+    if source == base or not base or not isinstance(source, str):
+        return source == base
+    try:
+        own, original = _SourceFiles(source), _SourceFiles(base)
+        return (
+            TOKENIZER_FILE_NAME in original.names
+            and own.read_selected_templates() == original.read_selected_templates()
+            and _has_equal_ids(source, base)
+        )
+    except InputError as error:
+        logger.warning("note: %s is not compared with model.init_from: %s", source, error)
+        return False
+
+
+def _has_equal_ids(source: str, base: str) -> bool:
     own, original = load_tokenizer(source), load_tokenizer(base)
     has_equal_tokens = bool(own.get_vocab() == original.get_vocab())
     return has_equal_tokens and not describe_tokenizer_difference(own, original)
@@ -157,7 +194,8 @@ def export_tokenizer(
     output_directory: Path,
     eos_token: str | None,
     base_generation: GenerationSettings,
-    corpus_change: str | None,
+    source_changes: Mapping[str, str],
+    recorded_formats: Mapping[str, SourceFormat],
 ) -> ExportedTokenizer:
     """Write the tokenizer `source`: a tokenizer.json file, a directory or a Hugging Face name."""
     files, is_fine_tuned = _SourceFiles(source), bool(run.model.init_from)
@@ -174,14 +212,18 @@ def export_tokenizer(
         tokenizer = load_tokenizer(source) if isinstance(source, str) else source
         roles = _find_token_roles(tokenizer.token_to_id, declared)
         declared_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
-        document = find_document_format(run, tokenizer, declared_ids, eos_token, corpus_change)
+        document = find_document_format(
+            run, tokenizer, declared_ids, eos_token, source_changes, recorded_formats
+        )
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
         tokenizer, chat = document.corpus_tokenizer or tokenizer, document.chat_format
         _add_tokens(tokenizer, document.added_tokens)
         content = json.loads(tokenizer.to_str())
-        if is_fine_tuned and _has_own_class(run, files, content):
-            model_type = files.read_json(CONFIG_FILE_NAME)["model_type"]
+        is_base = _is_base_tokenizer(source, run.model.init_from)
+        model_type = files.read_json(CONFIG_FILE_NAME).get("model_type", "")
+        model_types = ("gpt2",) if run.model.family == "gpt2" else ("llama", "qwen2", "qwen3")
+        if is_fine_tuned and (is_base or model_type in model_types) and _has_builtin_class(files):
             defaults = get_class_defaults(config.get("tokenizer_class") or model_type, tokenizer)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
             has_new_template = _apply_template_settings(tokenizer, declared | config)
@@ -196,7 +238,8 @@ def export_tokenizer(
             is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
             if stop_ids and not (is_turn_token and "eos" in roles):
                 roles["eos"] = stop_ids[0]
-            _write_tokenizer(tokenizer, document.prefix_ids, output_directory)
+            prefix_ids = get_prefix_ids(tokenizer) if is_base else document.prefix_ids
+            _write_tokenizer(tokenizer, prefix_ids, output_directory)
             config, copied_names = _build_tokenizer_config(content, roles, declared), []
         is_qwen2 = _has_qwen2_rules(content)
     elif "tokenizer_class" in declared and files.has_tokenizer:
@@ -209,35 +252,58 @@ def export_tokenizer(
         if tokens := read_vocabulary(str(source), files.names):
             check_vocabulary(run, tokens)
         roles = _find_token_roles(vocabulary.get, declared)
-        stop_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
+        own_ids = (run.data.separator_token_id, roles.get("eos"))
+        stop_ids = [index for index in own_ids if index is not None] + stop_ids
         is_qwen2 = declared["tokenizer_class"] == "Qwen2Tokenizer"
     else:
         raise InputError(f"{source} has no tokenizer.json")
     files.copy_files([*copied_names, *select_chat_templates(files.names)], output_directory)
     if chat:
-        _write_chat_format(chat, source, config, output_directory)
+        _write_chat_format(chat, files, config, output_directory)
     config["model_max_length"] = get_position_limit(run.model)
     write_json(output_directory / TOKENIZER_CONFIG_FILE_NAME, config)
 
     inherited = generation if is_fine_tuned else {}
+    own_ids_by_key = {f"{role}_token_id": roles[role] for role in ("bos", "pad") if role in roles}
     # A tokenizer class has default tokens, which only the model's own config states.
-    roles = {
-        r: i for r in ("bos", "pad") if (i := inherited.get(f"{r}_token_id")) is not None
-    } | roles
-    token_ids = _build_token_ids(roles, stop_ids, run.model.vocab_size)
-    sampling = {key: inherited[key] for key in _SAMPLING_FIELDS if key in inherited}
-    write_json(output_directory / GENERATION_CONFIG_FILE_NAME, sampling | token_ids)
-    return ExportedTokenizer(token_ids, is_qwen2)
+    settings = inherited | own_ids_by_key | {"eos_token_id": stop_ids}
+    return ExportedTokenizer(write_generation_config(run, settings, output_directory), is_qwen2)
+
+
+def write_generation_config(
+    run: RunConfig, settings: GenerationSettings, output_directory: Path
+) -> dict[str, Any]:
+    """Write `settings` without the ids that the model lacks, and return the special token ids."""
+    valid_ids = range(run.model.vocab_size)
+    stop_ids = [index for index in dict.fromkeys(_list_stop_ids(settings)) if index in valid_ids]
+    token_ids = {
+        key: settings[key]
+        for key in ("bos_token_id", "pad_token_id")
+        if isinstance(settings.get(key), int) and settings[key] in valid_ids
+    }
+    token_ids["eos_token_id"] = stop_ids[0] if len(stop_ids) == 1 else stop_ids or None
+    settings = {key: value for key, value in settings.items() if key not in _TOKEN_ID_FIELDS}
+    if settings.get("max_length"):  # A GPT-2 may have lost positions.
+        settings["max_length"] = min(settings["max_length"], get_position_limit(run.model))
+    write_json(output_directory / GENERATION_CONFIG_FILE_NAME, settings | token_ids)
+    return token_ids
 
 
 def _write_chat_format(
-    chat: ChatFormat, source: str | Tokenizer, config: dict[str, Any], output_directory: Path
+    chat: ChatFormat, files: _SourceFiles, config: dict[str, Any], output_directory: Path
 ) -> None:
     """Make the export, whose settings are `config`, render conversations as the corpus has them."""
-    is_model = isinstance(source, str) and not is_tokenizer_file(source)
-    if not is_model or chat.template != read_chat_template(str(source)):
+    source_templates = files.read_selected_templates()
+    templates = {"default": chat.template, "tool_use": chat.tool_template}
+    # Up to version 4, `prepare` recorded neither stop ids nor its tokenizer's tool_use template.
+    is_legacy_copy = not chat.stop_ids and chat.template == source_templates["default"]
+    if templates != source_templates and not is_legacy_copy:
         config.pop("chat_template", None)
-        (output_directory / CHAT_TEMPLATE_FILE_NAME).write_text(chat.template or "", "utf-8")
+        for name, text in templates.items():
+            (path := output_directory / _TEMPLATE_FILE_NAMES[name]).unlink(missing_ok=True)
+            if text:
+                path.parent.mkdir(exist_ok=True)
+                path.write_text(text, "utf-8")
     # Naming another token would add it, and so change how texts are split.
     tokenizer = load_tokenizer(str(output_directory / TOKENIZER_FILE_NAME))
     added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
@@ -254,18 +320,9 @@ def _add_tokens(tokenizer: Tokenizer, added_tokens: dict[int, AddedToken]) -> No
             raise InputError(f"it cannot give {token.content!r} the corpus's id {index}")
 
 
-def _has_own_class(run: RunConfig, files: _SourceFiles, content: dict[str, Any]) -> bool:
-    """Return whether `files` configure a built-in class for `content` and this kind of model."""
+def _has_builtin_class(files: _SourceFiles) -> bool:
     config = files.read_json(TOKENIZER_CONFIG_FILE_NAME)
-    model_types = ("gpt2",) if run.model.family == "gpt2" else ("llama", "qwen2", "qwen3")
-    # Models name this class for other kinds of vocabulary, which transformers 5 then garbles.
-    is_llama_class = str(config.get("tokenizer_class")).startswith("LlamaTokenizer")
-    return (
-        bool(config)
-        and "auto_map" not in config
-        and files.read_json(CONFIG_FILE_NAME).get("model_type") in model_types
-        and (not is_llama_class or bool(content["model"].get("byte_fallback")))
-    )
+    return bool(config) and "auto_map" not in config
 
 
 def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bool:
@@ -301,6 +358,9 @@ def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bo
 def _convert_to_generic_class(config: dict[str, Any], content: dict[str, Any]) -> dict[str, Any]:
     """Return `config` with the settings under which both versions run `content` unchanged."""
     config = {key: value for key, value in config.items() if key != "from_slow"}
+    for key in (f"{role}_token" for role in _TOKEN_ROLES):
+        if isinstance(config.get(key), dict):
+            config[key] = config[key] | {"__type": "AddedToken"}
     if "added_tokens_decoder" in config:  # Transformers prefers it to that of tokenizer.json.
         added_tokens = config["added_tokens_decoder"] | _get_added_tokens(content)
         config["added_tokens_decoder"] = {str(key): value for key, value in added_tokens.items()}
@@ -325,15 +385,6 @@ def _get_added_tokens(content: dict[str, Any]) -> dict[int, dict[str, Any]]:
 def _list_stop_ids(generation: GenerationSettings) -> list[int]:
     stop_ids = generation.get("eos_token_id")
     return [stop_ids] if isinstance(stop_ids, int) else list(stop_ids or ())
-
-
-def _build_token_ids(roles: dict[str, int], stop_ids: list[int], vocab_size: int) -> dict[str, Any]:
-    valid_ids = range(vocab_size)
-    stop_ids = [index for index in dict.fromkeys(stop_ids) if index in valid_ids]
-    return {
-        **{f"{r}_token_id": roles[r] for r in ("bos", "pad") if roles.get(r, -1) in valid_ids},
-        "eos_token_id": stop_ids[0] if len(stop_ids) == 1 else stop_ids or None,
-    }
 
 
 def _find_token_roles(

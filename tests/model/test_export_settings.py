@@ -1,0 +1,228 @@
+"""An export has the chat format, stop tokens, position limit and padding row of its training."""
+
+import json
+import shutil
+
+import pytest
+import transformers
+from tokenizers import processors
+
+from burstmesh import api
+from burstmesh.data.files import list_matches
+from burstmesh.data.prepare import prepare_corpus
+from burstmesh.data.prepare_state import PrepareOptions
+from burstmesh.data.tokenizer import train_tokenizer
+from burstmesh.errors import InputError
+from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
+from tests.model.test_export import (
+    ALPHA,
+    BETA,
+    DOC,
+    END_OF_TEXT,
+    FINE_TUNING,
+    create_tokenized_run,
+    export_run,
+    load_tokenizer_and_stop_ids,
+    read_files,
+)
+from tests.support.pretrained import CONFIGS, save_model
+from tests.support.runs import create_run, run_cli, write_run
+
+BOS, TURN_END, CALL_END, VOCAB_SIZE = 257, 258, 259, 260
+TEMPLATE = (
+    "{{ bos_token }}{% for tool in tools or [] %}PREFIX {{ tool | tojson }}\n{% endfor %}"
+    "{% for m in messages %}PREFIX {{ m.role }}:{% if m.tool_calls %}"
+    "{{ m.tool_calls[0].function | tojson }}<call>{% else %}{{ m.content }}<turn>{% endif %}"
+    "{% endfor %}{% if add_generation_prompt %}PREFIX assistant:{% endif %}"
+)
+BASE_TEMPLATE, TOOL_TEMPLATE, OWN_TEMPLATE = (TEMPLATE.replace("PREFIX", name) for name in "BTO")
+TOOLS = [{"type": "function", "function": {"name": "f"}}]
+CALL = {"type": "function", "function": {"name": "f", "arguments": {"x": 1}}}
+MESSAGES = [
+    {"role": "user", "content": "Tide?"},
+    {"role": "assistant", "content": "", "tool_calls": [CALL]},
+    {"role": "tool", "content": "2"},
+    {"role": "assistant", "content": "Low."},
+]
+CHAT_FILES = ["chats/train-*.npy"]
+
+
+def save_tokenizer(directory, templates=BASE_TEMPLATE):
+    backend = train_tokenizer([], 0)
+    backend.add_special_tokens(["<s>", "<turn>", "<call>"])
+    backend.post_processor = processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", BOS)])
+    transformers.PreTrainedTokenizerFast(
+        tokenizer_object=backend,
+        bos_token="<s>",
+        eos_token="<|endoftext|>",
+        pad_token="<|endoftext|>",
+        extra_special_tokens=["<turn>"],
+        chat_template=templates,
+    ).save_pretrained(directory)
+
+
+def update_json(path, **values):
+    path.write_text(json.dumps(json.loads(path.read_text()) | values))
+
+
+@pytest.fixture
+def base(tmp_path):
+    save_tokenizer(tmp_path / "source", {"default": BASE_TEMPLATE, "tool_use": TOOL_TEMPLATE})
+    save_model(tmp_path / "source", CONFIGS["llama"] | {"vocab_size": VOCAB_SIZE})
+    return tmp_path / "source"
+
+
+def prepare_records(directory, name, record, **options):
+    (path := directory / f"{name}.jsonl").write_text(f"{json.dumps(record)}\n" * 20)
+    options = PrepareOptions(tokenizer=str(directory / "source"), held_out_fraction=0, **options)
+    prepare_corpus(list_matches([str(path)])[0], directory / name, options)
+
+
+def prepare_chats(directory, templates):
+    """Render with `templates`, or with those of the base."""
+    if templates:
+        save_tokenizer(directory / "templates", templates)
+    location = templates and str(directory / "templates")
+    record = {"messages": MESSAGES, "tools": TOOLS}
+    prepare_records(directory, "chats", record, format="chat", chat_template=location)
+
+
+def render_chats(directory):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
+    return [
+        tokenizer.apply_chat_template(MESSAGES, tools, tokenize=False) for tools in (None, TOOLS)
+    ]
+
+
+def train_run(directory, step_count, amendments="", **settings):
+    path = write_run(directory, **settings)
+    path.write_text(path.read_text() + amendments)
+    options = ("--dir", directory / "run", "--processes", 1, "--until-step", step_count)
+    run_cli("reference", path, *options)
+    return directory / "run"
+
+
+@pytest.mark.parametrize(
+    "templates",
+    [
+        None,
+        OWN_TEMPLATE,
+        BASE_TEMPLATE,
+        {"default": BASE_TEMPLATE, "tool_use": OWN_TEMPLATE},
+        {"default": OWN_TEMPLATE, "tool_use": TOOL_TEMPLATE},
+    ],
+    ids=["base", "own", "base default only", "own tool_use", "own default"],
+)
+def test_chats_are_rendered_and_stopped_as_in_the_corpus(tmp_path, base, templates):
+    prepare_chats(tmp_path, templates)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    output = export_run(run, tmp_path / "model")
+    assert render_chats(output) == render_chats(tmp_path / "templates" if templates else base)
+    assert {TURN_END, CALL_END} <= set(load_tokenizer_and_stop_ids(output)[1])
+
+
+@pytest.mark.parametrize("templates", [None, OWN_TEMPLATE], ids=["base", "own"])
+def test_corpus_of_prepare_format_4_keeps_its_templates(tmp_path, base, templates):
+    prepare_chats(tmp_path, templates)
+    chat_format = {
+        "template": templates or BASE_TEMPLATE,
+        "token_variables": {"bos_token": "<s>"},
+        "stop_tokens": ["<turn>"],
+    }
+    update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat_format)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    output = export_run(run, tmp_path / "model")
+    assert render_chats(output) == render_chats(tmp_path / "templates" if templates else base)
+    assert TURN_END in load_tokenizer_and_stop_ids(output)[1]
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+@pytest.mark.parametrize("model", [FINE_TUNING, {"vocab_size": VOCAB_SIZE}], ids=["base", "new"])
+def test_export_is_the_same_after_its_chats_are_replaced_or_deleted(
+    tmp_path, base, model, is_added
+):
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    amendments = is_added * (
+        "\n[[amendments]]\nfrom_step = 1\n"
+        f'data.sources = [{{name = "chats", files = {CHAT_FILES}, weight = 1}}]\n'
+    )
+    data = {"files": ["text/train-*.npy"] if is_added else CHAT_FILES, "tokenizer": "source"}
+    directory = train_run(tmp_path, 1, amendments, model=model, data=data)
+    api.export_model(directory, output := tmp_path / "model")
+    expected = read_files(output)
+    assert render_chats(output) == render_chats(tmp_path / "templates")
+    for is_replaced in (True, False):
+        shutil.rmtree(tmp_path / "chats")
+        if is_replaced:
+            prepare_records(tmp_path, "chats", {"messages": MESSAGES[2:]}, format="chat")
+        api.export_model(directory, output)
+        assert read_files(output) == expected
+
+    (directory / PROVENANCE_FILE_NAME).unlink()  # Earlier releases recorded no source.
+    with pytest.raises(InputError, match=r"chat template.*--tokenizer"):
+        api.export_model(directory, output)
+    options = ("--tokenizer", tmp_path / "templates", "--eos-token", "<turn>")
+    run_cli("export", directory, "--output", output, *options)
+    assert render_chats(output) == render_chats(tmp_path / "templates")
+
+
+def test_position_limit_is_the_longest_trained_context_length(tmp_path):
+    amendments = "".join(
+        f"\n[[amendments]]\nfrom_step = {step}\nmodel.context_length = {length}\n"
+        for step, length in [(2, 64), (3, 32), (4, 128)]
+    )
+    create_tokenized_run(tmp_path)
+    data = {"files": ["tokens.npy"], "tokenizer": "source"}
+    directory = train_run(tmp_path, 3, amendments, model={"family": "llama"}, data=data)
+    api.export_model(directory, output := tmp_path / "model")
+    assert transformers.AutoConfig.from_pretrained(output).max_position_embeddings == 64
+    assert transformers.AutoTokenizer.from_pretrained(output).model_max_length == 64
+
+
+@pytest.mark.parametrize("pad_token_id", [None, 5])
+def test_padding_row_is_only_that_of_the_model(tmp_path, base, pad_token_id):
+    run = create_run(tmp_path, model=FINE_TUNING | {"pad_token_id": pad_token_id})
+    model = transformers.AutoModelForCausalLM.from_pretrained(export_run(run, tmp_path / "model"))
+    assert model.get_input_embeddings().padding_idx == pad_token_id
+    assert model.generation_config.pad_token_id == 0
+
+
+@pytest.mark.parametrize("has_tokenizer", [False, True])
+def test_generation_settings_of_the_base_are_kept(tmp_path, base, has_tokenizer):
+    expected = {"do_sample": True, "typical_p": 0.5, "stop_strings": ["##"], "max_new_tokens": 9}
+    content = json.dumps(expected | {"pad_token_id": VOCAB_SIZE})
+    (base / "generation_config.json").write_text(content)
+    run = create_run(tmp_path, model=FINE_TUNING)
+    output = export_run(run, tmp_path / "model", has_tokenizer=has_tokenizer)
+    settings = transformers.AutoModelForCausalLM.from_pretrained(output).generation_config
+    assert {key: getattr(settings, key) for key in expected} == expected
+    assert settings.pad_token_id != VOCAB_SIZE
+
+
+@pytest.mark.parametrize("layout", ["llama class", "remote code", "copy"])
+def test_fine_tuned_tokenizer_adds_the_start_token_of_its_base(tmp_path, base, layout):
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    expected = transformers.AutoTokenizer.from_pretrained(base)
+    if layout == "copy":
+        expected.pad_token = "<turn>"
+        expected.save_pretrained(tmp_path / "copy")
+    elif layout == "llama class":
+        update_json(base / "tokenizer_config.json", tokenizer_class="LlamaTokenizerFast")
+    else:
+        update_json(base / "tokenizer_config.json", auto_map={"AutoTokenizer": ["a.B", None]})
+    data = {"files": ["text/train-*.npy"], "tokenizer": "copy" if layout == "copy" else None}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.encode("Hi") == [BOS, *expected.encode("Hi", add_special_tokens=False)]
+    assert exported.pad_token == expected.pad_token
+    assert layout == "remote code" or TURN_END in exported.all_special_ids
+
+
+@pytest.mark.parametrize("is_corpus_deleted", [False, True])
+def test_configured_separator_is_the_stop_token(tmp_path, is_corpus_deleted):
+    document = (ALPHA, DOC, BETA, END_OF_TEXT)
+    run = create_tokenized_run(tmp_path, document, document_masking=True, separator_token_id=DOC)
+    if is_corpus_deleted:
+        (tmp_path / "tokens.npy").unlink()
+    assert load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1] == DOC

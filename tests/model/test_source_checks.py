@@ -1,0 +1,96 @@
+"""A new run uses the base and the tokenizer that its config names, or is refused."""
+
+import json
+import shutil
+
+import pytest
+from tokenizers import Regex, Tokenizer, normalizers, pre_tokenizers
+
+from burstmesh.data.tokenizer import describe_tokenizer_difference, train_tokenizer
+from burstmesh.storage.reader import find_data
+from tests.model.test_export import FINE_TUNING, save_tokenizer
+from tests.model.test_hub_sources import COMMIT, REFERENCE_OPTIONS, serve_repository
+from tests.support.pretrained import CONFIGS, save_model
+from tests.support.runs import run_cli, write_run
+
+HUB_MODEL = FINE_TUNING | {"init_from": "lab/model"}
+
+
+def write_offline_cache(directory, file_names, absent_names=()):
+    """Return the environment in which the cache has only `file_names` of the model in source/."""
+    repository = directory / "cache/models--lab--model"
+    for name in ("refs", f"snapshots/{COMMIT}", f".no_exist/{COMMIT}"):
+        (repository / name).mkdir(parents=True, exist_ok=True)
+    (repository / "refs/main").write_text(COMMIT)
+    for name in file_names:
+        shutil.copy(directory / "source" / name, repository / "snapshots" / COMMIT)
+    for name in absent_names:
+        (repository / ".no_exist" / COMMIT / name).touch()
+    cache = dict.fromkeys(("HF_HOME", "HF_HUB_CACHE"), str(directory / "cache"))
+    return cache | {"HF_HUB_OFFLINE": "1"}
+
+
+def test_offline_run_must_know_that_its_base_has_no_adapter(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    path = write_run(tmp_path, model=HUB_MODEL)
+    arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+    environment = write_offline_cache(tmp_path, ["config.json", "model.safetensors"])
+    result = run_cli(*arguments, environment=environment, expected_status=2)
+    assert "may lack adapter_config.json" in result.stderr
+    write_offline_cache(tmp_path, [], absent_names=["adapter_config.json"])
+    run_cli(*arguments, environment=environment)
+    shutil.rmtree(tmp_path / "cache/models--lab--model/.no_exist")
+    run_cli(*arguments, environment=environment)  # A run that has begun resumes.
+
+
+def test_offline_run_must_compare_the_tokenizer_of_its_base(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
+    (tmp_path / "text.txt").write_text("The barge left. " * 50)
+    run_cli("prepare", tmp_path / "text.txt", "--vocab-size", 260, "--output", tmp_path / "text")
+    path = write_run(tmp_path, model=HUB_MODEL, data={"files": ["text/train-*.npy"]})
+    arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+    file_names = ["config.json", "model.safetensors"]
+    environment = write_offline_cache(tmp_path, file_names, absent_names=["adapter_config.json"])
+    result = run_cli(*arguments, environment=environment, expected_status=2)
+    assert "cannot compare the tokenizer of model.init_from" in result.stderr
+
+
+def test_working_directory_does_not_replace_a_hub_name(tmp_path, monkeypatch):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    save_tokenizer(tmp_path / "source")
+    save_model(tmp_path / "work/lab/model", CONFIGS["gpt2"])
+    train_tokenizer([], 0).save(str(tmp_path / "work/lab/tokenizer"))
+    path = write_run(tmp_path, model=HUB_MODEL, data={"tokenizer": "lab/tokenizer"})
+    monkeypatch.chdir(tmp_path / "work")
+    with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
+        options = (*REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+        run_cli("reference", path, *options, environment=environment)
+        run_cli("export", tmp_path / "run", "--output", "model", environment=environment)
+    assert find_data(tmp_path / "run")[1].run.model.init_from == f"lab/model@{COMMIT}"
+    assert Tokenizer.from_file("model/tokenizer.json").token_to_id("alpha")
+
+
+def test_sources_of_prepare_are_relative_to_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_tokenizer(tmp_path / "source")
+    shutil.copy("source/chat_template.jinja", "template")
+    messages = [{"role": "user", "content": "alpha"}, {"role": "assistant", "content": "beta"}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}))
+    options = ("--format", "chat", "--tokenizer", "source", "--chat-template", "template")
+    options += ("--held-out-fraction", 0, "--output", "chats")
+    run_cli("prepare", "chats.jsonl", *options, environment={"HF_HUB_OFFLINE": "1"})
+    # A resumed command compares these with its own.
+    stored = json.loads((tmp_path / "chats/prepare.json").read_text())["options"]
+    assert (stored["tokenizer"], stored["chat_template"]) == ("source", "template")
+
+
+@pytest.mark.parametrize("is_equal", [False, True])
+def test_space_at_the_start_of_a_text_is_compared(is_equal):
+    first, second = (train_tokenizer(["The barge left."], 270) for _ in range(2))
+    first.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=True)
+    second.normalizer = normalizers.Prepend(" ")
+    if is_equal:
+        strip = normalizers.Replace(Regex(r"\A  "), " ")
+        second.normalizer = normalizers.Sequence([second.normalizer, strip])
+    assert (first.encode(" a").ids == second.encode(" a").ids) == is_equal
+    assert (describe_tokenizer_difference(first, second) is None) == is_equal
