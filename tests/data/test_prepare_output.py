@@ -144,7 +144,7 @@ def test_added_input_may_have_the_name_and_size_of_an_earlier_one(has_sample_has
             run_prepare("*")
         prepare.prepare_corpus(list_files(["inputs/b/*", "inputs/a/*"]), Path("output"), OPTIONS)
     tokens = np.concatenate([np.load(path) for path in Path("output").glob("*.npy")])
-    text = load_tokenizer("output").decode(tokens.tolist())
+    text = load_tokenizer("output/tokenizer.json").decode(tokens.tolist())
     assert text.count("Barge a") == text.count("Barge b") == 200
 
 

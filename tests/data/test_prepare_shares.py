@@ -232,7 +232,7 @@ def test_added_inputs_get_new_files(options, encoded_lengths, monkeypatch):
     assert earlier.items() - expected.items() == {("prepare.json", earlier["prepare.json"])}
     paths = sorted(Path("expected").glob("*.npy"))
     token_count = sum(len(np.load(path)) for path in paths)
-    encodings = load_tokenizer("expected").encode_batch(DOCUMENTS)
+    encodings = load_tokenizer("expected/tokenizer.json").encode_batch(DOCUMENTS)
     assert token_count == sum(len(encoding) + 1 for encoding in encodings)
     for number in (2, 1, 2, 1):
         run_share(number, 2, options)

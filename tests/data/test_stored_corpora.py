@@ -64,4 +64,4 @@ def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora, monkeypa
     Path("added.txt").write_text(text := Path("inputs/b.txt").read_text())
     names = resume_corpus("strip", "added.txt").keys() - old_names
     tokens = np.concatenate([np.load(f"strip/{name}") for name in names])
-    assert sorted(tokens) == sorted([*load_tokenizer("strip").encode(text).ids, 0])
+    assert sorted(tokens) == sorted([*load_tokenizer("strip/tokenizer.json").encode(text).ids, 0])

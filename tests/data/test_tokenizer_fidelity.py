@@ -197,4 +197,6 @@ def test_trained_tokenizer_covers_the_end_of_the_input(monkeypatch, file_count, 
     for output in ("first", "second", "first"):
         prepare_corpus(list_files(["*.jsonl"]), Path(output), PrepareOptions(vocab_size=500))
     assert Path("first/tokenizer.json").read_bytes() == Path("second/tokenizer.json").read_bytes()
-    assert [len(item) for item in load_tokenizer("first").encode_batch([latin, greek])] == [30, 30]
+    assert [
+        len(item) for item in load_tokenizer("first/tokenizer.json").encode_batch([latin, greek])
+    ] == [30, 30]
