@@ -3,6 +3,7 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
 import transformers
 from tokenizers import processors
@@ -133,7 +134,20 @@ def test_corpus_of_prepare_format_4_keeps_its_templates(tmp_path, base, template
     run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
     output = export_run(run, tmp_path / "model")
     assert render_chats(output) == render_chats(tmp_path / "templates" if templates else base)
-    assert TURN_END in load_tokenizer_and_stop_ids(output)[1]
+    assert {TURN_END, CALL_END} <= set(load_tokenizer_and_stop_ids(output)[1])
+
+
+def test_token_within_answers_of_prepare_format_4_is_no_stop_token(tmp_path, base):
+    prepare_chats(tmp_path, None)
+    path = tmp_path / "chats/train-000000.npy"
+    mask = np.fromfile(f"{path}.loss", np.uint8)
+    mask[np.load(path).tolist().index(CALL_END) + 1] = 1
+    mask.tofile(f"{path}.loss")
+    chat_format = {"template": BASE_TEMPLATE, "token_variables": {}, "stop_tokens": ["<turn>"]}
+    update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat_format)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1]
+    assert TURN_END in stop_ids and CALL_END not in stop_ids
 
 
 @pytest.mark.parametrize("is_added", [False, True])
