@@ -7,7 +7,7 @@
 - **Fix.** An export writes `burstmesh-export.json`, with the names of its files and the digest of its
   weights. A later one replaces only those, and refuses before any effect if another file has one of its
   names. The manifest leaves last and arrives first, so it also covers what a killed export leaves.
-  An export of an earlier release is recognized by its `config.json`, which lacks `transformers_version`.
+  Recognizing an earlier release's export by its `config.json` [failed](export-overwrites-foreign-float32-model.md).
 - **Rejected.** A list in the metadata of the weights: equal weights would no longer give equal files.
 - **Cost.** One more file, and one pass over the old and the new weights. An earlier release's export of
   a custom model equals a user's own checkpoint, so it must be removed once by hand.

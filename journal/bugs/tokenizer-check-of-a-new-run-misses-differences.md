@@ -13,8 +13,10 @@
   only with the first, so two sources could give one id to different added tokens; now all pairs are compared.
   It also made a stored run whose tokenizers differ on rare texts refuse every new source, and `export`. Now a new
   source may equal any of the run's tokenizers, and `export` gives its tokenizer the corpus's rules.
+- **Third fix:** Every probe began with a letter, so a space at the start of a text was not compared. The probes now start with each fragment.
 - **Cost:** About 0.6 s for 50,000 tokens, if the descriptions differ. t5-small and flan-t5-small now count
-  as different, because of a trailing space. A space at the start of a text is not compared, nor are the
-  rules of a tokenizer without a tokenizer.json.
+  as different, because of a trailing space. So do variants that differ in a leading space. The
+  rules of a tokenizer without a tokenizer.json are not compared.
 - **Test:** `test_tokenizer_sources.py`: `test_rules_are_compared_by_their_effect`,
-  `test_vocabulary_without_a_tokenizer_json_is_compared`; `test_tokenizer_variants.py`.
+  `test_vocabulary_without_a_tokenizer_json_is_compared`; `test_tokenizer_variants.py`;
+  `test_space_at_the_start_of_a_text_is_compared`.
