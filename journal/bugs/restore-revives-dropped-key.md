@@ -6,6 +6,9 @@
 - **Fix:** the marker also names the key that used the token. A withdrawal or a replacement deletes all of a token's markers. A use without
   its marker is suspended, for the founding, for `join` and for `members add`, unless its key is a member. No ledger can decide this
   instead, since the founding has no other member.
+- **Same mistake:** an `invite` in a directory from before the name's earlier token left that token's marker, for a second restore to find.
+  A link beside the markers now names each name's latest token.
 - **Cost:** `invite --resume` after a reboot, or an upgrade, between a token's use and its key's admission. Speed is not measured.
 - **Test:** `test_restore_makes_no_dropped_key_a_founder`, `test_members_add_approves_no_key_of_a_restored_invitation`,
-  `test_reboot_suspends_a_used_token_only_until_its_key_is_a_founder`.
+  `test_reboot_suspends_a_used_token_only_until_its_key_is_a_founder`, `test_invite_replaces_a_token_that_the_restored_directory_lacks`,
+  and the seeded sequences of `tests/peer/test_random_access.py`.

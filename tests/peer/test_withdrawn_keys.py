@@ -53,6 +53,15 @@ def test_restore_makes_no_dropped_key_a_founder(inviter, tmp_path, options):
     assert load_members(inviter / "members.toml")[1:] == (guest,)
 
 
+def test_invite_replaces_a_token_that_the_restored_directory_lacks(inviter, tmp_path):
+    earlier = copy_directory(inviter, tmp_path / "earlier")
+    token = call_command("invite", inviter, "b")
+    later = copy_directory(inviter, tmp_path / "later")
+    call_command("invite", copy_directory(earlier, inviter), "b")
+    with pytest.raises(InputError, match="suspended"):
+        redeem_token(copy_directory(later, inviter), token, create_guest("b"))
+
+
 def test_reboot_suspends_a_used_token_only_until_its_key_is_a_founder(
     inviter, tmp_path, monkeypatch
 ):

@@ -1,8 +1,8 @@
 """The file in a peer's directory that lists the worker credentials that it has revoked."""
 
 import secrets
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias
@@ -23,7 +23,11 @@ REVOCATIONS_FILE_NAME = "revocations.json"
 ANCESTORS_FILE_NAME = "ancestors.toml"
 MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
-_GENERATION_BITS = 40
+_RANDOM_BITS = 20
+_MIN_TIMED_GENERATION = 1 << 41
+"""A generation is a Unix time in ns with random low bits. Earlier releases drew a smaller one."""
+_REPLACED_GENERATION_EXPIRY = datetime(9999, 1, 1, tzinfo=UTC)
+"""Marks an entry of `expiries` that is no digest, but a generation. Earlier releases ignore it."""
 
 _WriteFile: TypeAlias = Callable[[Path, bytes], None]
 
@@ -40,18 +44,49 @@ class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     ] = {}
     """For the digest of each revoked credential, when its entry is no longer needed."""
 
+    def list_replaced_generations(self) -> set[int]:
+        items = self.expiries.items()
+        return {0, *(int(key, 16) for key, time in items if time == _REPLACED_GENERATION_EXPIRY)}
+
+    def replace_generation(self, generation: int, *other_generations: int) -> None:
+        """Also mark `other_generations` as replaced."""
+        for replaced in {self.generation, *other_generations} - {0, generation}:
+            self.expiries[f"{replaced:032x}"] = _REPLACED_GENERATION_EXPIRY
+        self.generation = generation
+
+    def drop_digests(self) -> None:
+        items = self.expiries.items()
+        self.expiries = {key: time for key, time in items if time == _REPLACED_GENERATION_EXPIRY}
+
+    def drop_expired_digests(self) -> None:
+        """Call this only if the list is full, since the clock may be ahead."""
+        now = datetime.now(UTC)
+        self.expiries = {key: time for key, time in self.expiries.items() if time >= now}
+
 
 class _AncestorFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     fork_ids: tuple[str, ...]
 
 
-def load_revocations(directory: Path, fork_id: str | None = None) -> Revocations:
-    content = _read_file(directory / REVOCATIONS_FILE_NAME)
+def load_revocations(
+    directory: Path, fork_id: str | None = None, copies: Iterable[bytes] = ()
+) -> Revocations:
+    return build_revocations(directory, merge_revocations(directory, copies), fork_id)
+
+
+def merge_revocations(directory: Path, copies: Iterable[bytes]) -> bytes:
+    """Return the file's content with that of `copies`, which may be empty, older or newer."""
+    return _encode_file(_read_merged_file(directory, copies))
+
+
+def build_revocations(directory: Path, encoded: bytes, fork_id: str | None) -> Revocations:
+    content = msgspec.json.decode(encoded, type=_RevocationFile)
+    digests = {key for key, time in content.expiries.items() if time != _REPLACED_GENERATION_EXPIRY}
     fork_ids = None
     if fork_id is not None:
         # A fork of an earlier release lists no ancestors, but descends from the original run too.
         fork_ids = tuple(dict.fromkeys(("", *_load_ancestor_ids(directory), fork_id)))
-    return Revocations(content.generation, frozenset(content.expiries), fork_ids)
+    return Revocations(content.generation, frozenset(digests), fork_ids)
 
 
 def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
@@ -61,12 +96,15 @@ def _load_ancestor_ids(directory: Path) -> tuple[str, ...]:
 
 
 def revoke_credential(
-    directory: Path, credential: Credential, write_file: _WriteFile = replace_shared_file
+    directory: Path,
+    credential: Credential,
+    write_file: _WriteFile = replace_shared_file,
+    copies: Iterable[bytes] = (),
 ) -> None:
-    with _edit_file(directory / REVOCATIONS_FILE_NAME, write_file) as content:
+    with _edit_file(directory, write_file, copies) as content:
         now, certificate = datetime.now(UTC), credential.certificate
-        if len(content.expiries) >= MAX_REVOKED_COUNT:  # Only then, since the clock may be ahead.
-            content.expiries = {key: time for key, time in content.expiries.items() if time >= now}
+        if len(content.expiries) >= MAX_REVOKED_COUNT:
+            content.drop_expired_digests()
         expiry = get_certificate_expiry(certificate)
         if lifetime := get_renewal_lifetime(certificate):
             # The peer renews the credential until it has read this file.
@@ -76,11 +114,53 @@ def revoke_credential(
             raise InputError(f"{MAX_REVOKED_COUNT} credentials are revoked; use --revoke-all")
 
 
-def revoke_all_credentials(directory: Path, write_file: _WriteFile = replace_shared_file) -> None:
-    with _edit_file(directory / REVOCATIONS_FILE_NAME, write_file) as content:
+def revoke_all_credentials(
+    directory: Path, write_file: _WriteFile = replace_shared_file, copies: Iterable[bytes] = ()
+) -> None:
+    with _edit_file(directory, write_file, copies) as content:
         # A file from a backup lacks later generations, which a counter would repeat.
-        content.generation = 1 + secrets.randbits(_GENERATION_BITS)
-        content.expiries = {}
+        time_ns = max(int(1e9 * datetime.now(UTC).timestamp()), content.generation)
+        content.drop_digests()
+        content.replace_generation(time_ns + 1 + secrets.randbits(_RANDOM_BITS))
+
+
+def _read_merged_file(directory: Path, copies: Iterable[bytes]) -> _RevocationFile:
+    content = _read_file(directory / REVOCATIONS_FILE_NAME)
+    for copy in copies:
+        with suppress(msgspec.DecodeError, ValueError):
+            _merge_copy(content, msgspec.json.decode(copy, type=_RevocationFile))
+    return content
+
+
+def _merge_copy(content: _RevocationFile, copy: _RevocationFile) -> None:
+    """Change `content` so that it admits no credential that either has revoked later."""
+    replaced = content.list_replaced_generations() | copy.list_replaced_generations()
+    generations = {content.generation, copy.generation}
+    candidates = generations - replaced
+    new_generation = max(generations | replaced) + 1
+    if len(candidates) == 1 or generations == {0}:
+        generation = max(candidates, default=0)
+    elif candidates and content.generation > max(copy.generation, _MIN_TIMED_GENERATION):
+        generation = content.generation  # `--revoke-all` has followed a restore.
+    else:  # Their order is unknown, so neither stays valid.
+        generation = new_generation
+    # The digests of a replaced generation are needed only if they were added after a restore.
+    if len(content.expiries) + len(copy.expiries) > MAX_REVOKED_COUNT // 2:
+        for item in (content, copy):
+            if item.generation != generation:
+                item.drop_digests()
+    for key, time in copy.expiries.items():
+        content.expiries[key] = max(time, content.expiries.get(key, time))
+    content.replace_generation(generation, copy.generation)
+    if len(content.expiries) > MAX_REVOKED_COUNT:
+        content.drop_expired_digests()
+    if len(content.expiries) > MAX_REVOKED_COUNT:
+        content.drop_digests()
+        content.replace_generation(new_generation + 1)
+
+
+def _encode_file(content: _RevocationFile) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content, order="deterministic")) + b"\n"
 
 
 def _read_file(path: Path) -> _RevocationFile:
@@ -95,7 +175,9 @@ def _read_file(path: Path) -> _RevocationFile:
 
 
 @contextmanager
-def _edit_file(path: Path, write_file: _WriteFile) -> Iterator[_RevocationFile]:
+def _edit_file(
+    directory: Path, write_file: _WriteFile, copies: Iterable[bytes]
+) -> Iterator[_RevocationFile]:
     """Yield the content and then save it. The caller holds the lock of the peer's directory."""
-    yield (content := _read_file(path))
-    write_file(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+    yield (content := _read_merged_file(directory, copies))
+    write_file(directory / REVOCATIONS_FILE_NAME, _encode_file(content))

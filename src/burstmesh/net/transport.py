@@ -58,6 +58,8 @@ RENEWAL_THRESHOLD = 0.9
 """The share of a lifetime that remains at its renewal, and so for an outage or a job's queue."""
 NOTICE_SUFFIX = ".member"
 REVOKED_REASON = "the worker credential is revoked"
+DEFERRED_REASON = "its credential waits until a majority of the members has shown any revocation"
+DEFERRAL_POLL_INTERVAL_S = 0.2
 
 SocketOpener: TypeAlias = Callable[[], Awaitable[socket.socket]]
 
@@ -81,6 +83,8 @@ class Transport:
         """Verifies the holders of invitations, whose connections go only to `on_guest`."""
         self.on_guest: Callable[[bytes, TlsConnection], bool] = lambda der, connection: False
         """Returns whether it has taken ownership of the connection."""
+        self.is_worker_deferred: Callable[[RemoteCertificate], bool] = lambda certificate: False
+        """While this is true, that worker's handshake gets no reply, as if the peer were down."""
         self.avoids_bbr = False
         """Applies `WireProtocol.avoids_bbr` to all streams of later links to members."""
         self._proxy_url = get_proxy_url()
@@ -429,6 +433,9 @@ class Transport:
                     if is_adopted := reason is None:
                         return
                 else:
+                    while remote.role == "worker" and self.is_worker_deferred(certificate):
+                        self._record_refusal(source, DEFERRED_REASON)
+                        await asyncio.sleep(DEFERRAL_POLL_INTERVAL_S)
                     reason = self._find_refusal_reason(remote, certificate, hello)
                 if reason:
                     self._record_refusal(source, reason)

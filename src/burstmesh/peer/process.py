@@ -14,6 +14,7 @@ from burstmesh.config.members import (
     format_address,
     parse_address,
 )
+from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import DivergenceError, InputError
@@ -40,6 +41,7 @@ from burstmesh.peer.member_notices import MemberNotices
 from burstmesh.peer.member_router import MemberRouter
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
+from burstmesh.peer.revocation_copies import RevocationCopies, RevocationReplica
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.worker_access import WorkerAccess
 from burstmesh.runtime import Link, LinkHandler
@@ -77,6 +79,7 @@ class Peer:
         protocol = build_mesh_protocol(stored.identity, opened.founders, opened.layout)
         core = self._create_core()
         node, pool = core.node, core.pool
+        self._revocations = RevocationReplica(self._revocation_copies, node)
         self._workers.start_credential_renewal()
         self._notices = MemberNotices(
             node,
@@ -150,7 +153,9 @@ class Peer:
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
         self._guests.reload_invitations()
-        network.transport.set_revocations(load_revocations(opened.directory, fork_id))
+        self._revocation_copies = RevocationCopies(opened.directory, fork_id)
+        copies = self._revocation_copies.list_copies(load_ledger(opened.directory))
+        network.transport.set_revocations(load_revocations(opened.directory, fork_id, copies))
         # A peer that only dials out still needs a port for its own machine's workers.
         address = opened.config.listen or "127.0.0.1:0"
         address = format_address(parse_address(address)[0], network.transport.listen(address))
@@ -248,12 +253,14 @@ class Peer:
     def _reload_revocations(self) -> None:
         opened, transport = self._opened, self._network.transport
         try:
-            revocations = load_revocations(opened.directory, opened.stored.identity.fork_id)
+            revocations = self._revocations.update_copies()
         except InputError as error:
             self._warn_once("revocations", error)
             revocations = transport.revocations
         opened.check_directory_path()  # After the read, in which a moved file counts as empty.
         transport.set_revocations(revocations)
+        if self._revocations.is_merged:
+            self._workers.admit_earlier_credentials()
 
     def _warn_once(self, subject: str, error: Exception) -> None:
         if self._errors.get(subject) != str(error):

@@ -5,10 +5,13 @@ without its marker is suspended until its operator resumes it.
 """
 
 import contextlib
+import hashlib
 import os
 from pathlib import Path
 
 from burstmesh.data.files import report_errors
+from burstmesh.directory.approval_files import load_own_member
+from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.invitations import Invitation
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.peer.vote_digest import create_private_directory, get_user_directory
@@ -25,11 +28,31 @@ def create_marker(invitation: Invitation) -> None:
 
 def remove_marker(invitation: Invitation, keeps_current: bool = False) -> None:
     """Also remove those of the token's other states, which a backup may hold."""
+    path = _get_marker_path(invitation)
+    _remove_token_markers(path.stem, path if keeps_current else None)
+
+
+def replace_marker(peer_directory: Path, name: str, invitation: Invitation | None) -> None:
+    """Remove those of the latest token for `name`, which a restored directory may not know."""
+    id_path = peer_directory / CREATION_ID_FILE_NAME
+    with report_errors(str(id_path)):
+        creation_id = id_path.read_bytes() if id_path.exists() else b""
+    owner = f"{load_own_member(peer_directory).certificate} {name} ".encode() + creation_id
+    link = get_user_directory() / _DIRECTORY_NAME / f"latest-{hashlib.sha256(owner).hexdigest()}"
+    with report_errors(str(link)):
+        if get_directory_inode() and link.is_symlink():
+            _remove_token_markers(os.readlink(link))
+            link.unlink()
+        if invitation:
+            create_marker(invitation)
+            link.symlink_to(_get_marker_path(invitation).stem)
+
+
+def _remove_token_markers(token_digest: str, kept_path: Path | None = None) -> None:
     if get_directory_inode():
-        current_path = _get_marker_path(invitation)
-        with report_errors(str(current_path)):
-            for path in current_path.parent.glob(f"{current_path.stem}*"):
-                if not (keeps_current and path == current_path):
+        with report_errors(str(directory := get_user_directory() / _DIRECTORY_NAME)):
+            for path in directory.glob(f"{token_digest}*"):
+                if path != kept_path:
                     path.unlink(missing_ok=True)
 
 

@@ -17,7 +17,10 @@ from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PilotServer
 from burstmesh.launch.verifier_launcher import VerifierLauncher
 from burstmesh.mesh.node import MeshNode
+from burstmesh.net.connection import RemoteCertificate
+from burstmesh.net.credential import parse_token
 from burstmesh.net.identity import (
+    get_credential_digest,
     issue_worker_token,
     renew_worker_certificate,
 )
@@ -50,6 +53,13 @@ class WorkerAccess:
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
         self._local_address = format_address(host, port)
         self._launcher_config = opened.config.launcher.resolve_paths(opened.directory)
+        self._own_digests: set[str] | None = set()
+        """Those of the credentials that this process has issued, until it admits all others."""
+        transport.is_worker_deferred = self._is_worker_deferred
+
+    def admit_earlier_credentials(self) -> None:
+        """Call this once the transport has all revocations, which a restored directory may lack."""
+        self._own_digests = None
 
     def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
         """`submit_write` takes the arguments of `DiskQueue.submit`."""
@@ -91,6 +101,10 @@ class WorkerAccess:
         if node.completion.is_confirmed:
             self.pilots.announce_finished_run()
 
+    def _is_worker_deferred(self, certificate: RemoteCertificate) -> bool:
+        digests = self._own_digests
+        return digests is not None and certificate.subject.get("serialNumber") not in digests
+
     def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
         plan = self._opened.budget.admit_model(run, step)
         return plan, create_canary_function(run.apply_model_amendments(step), plan)
@@ -107,4 +121,6 @@ class WorkerAccess:
             generation=self._transport.revocations.generation,
             fork_id=opened.stored.identity.fork_id,
         )
+        if self._own_digests is not None:
+            self._own_digests.add(get_credential_digest(parse_token(token).certificate))
         return build_worker_environment(launcher.peer_address or address, token, worker_id)

@@ -33,11 +33,13 @@ def manage_credentials(
     ] = False,
 ) -> None:
     """Issue or revoke credentials with which `burstmesh worker` can join this peer's pool only."""
+    from burstmesh.directory.approval_files import load_ledger
     from burstmesh.durable_files import replace_file
     from burstmesh.net import revocation_file
     from burstmesh.net.identity import issue_worker_token, load_member_credential
     from burstmesh.peer.control.client import submit_request
     from burstmesh.peer.control.requests import RevokeCredentials
+    from burstmesh.peer.revocation_copies import RevocationCopies
 
     if not (output or revoke or revoke_all):
         raise InputError("give --output, --revoke or --revoke-all")
@@ -54,7 +56,8 @@ def manage_credentials(
         submit_request(peer_directory, RevokeCredentials(None))
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
-        generation = revocation_file.load_revocations(peer_directory).generation
+        copies = RevocationCopies(peer_directory).list_copies(load_ledger(peer_directory))
+        generation = revocation_file.load_revocations(peer_directory, copies=copies).generation
         fork_id = load_fork_id(peer_directory / FOUNDERS_FILE_NAME)
         lifetime_s = lifetime_hours * 3600
         token = issue_worker_token(member, "pilot", lifetime_s, generation, renew, fork_id)

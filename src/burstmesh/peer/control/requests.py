@@ -5,6 +5,7 @@ turn, the client sends one request, and the peer sends a second Reply once the e
 """
 
 import time
+from pathlib import Path
 from typing import TypeAlias
 
 import msgspec
@@ -17,6 +18,7 @@ from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import (
     JOINED_DIGEST_FILE_NAME,
     create_decision,
+    load_ledger,
     load_own_member,
 )
 from burstmesh.directory.invitations import (
@@ -35,7 +37,14 @@ from burstmesh.net import revocation_file
 from burstmesh.net.credential import Credential
 from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.peer.control.store import DecisionStore
-from burstmesh.peer.token_markers import create_marker, is_suspended, is_unused, remove_marker
+from burstmesh.peer.revocation_copies import RevocationCopies
+from burstmesh.peer.token_markers import (
+    create_marker,
+    is_suspended,
+    is_unused,
+    remove_marker,
+    replace_marker,
+)
 from burstmesh.version import get_version
 
 SOCKET_NAME = "control.sock"
@@ -134,10 +143,17 @@ class RevokeCredentials(Request, frozen=True):
     """None revokes all."""
 
     def apply_to(self, store: DecisionStore) -> None:
+        directory, copies = store.directory, RevocationCopies(store.directory)
+        known = copies.list_copies(load_ledger(directory))
+
+        def write_file(path: Path, content: bytes) -> None:
+            store.write_file(path, content)
+            copies.save_copy(content)
+
         if self.credential:
-            revocation_file.revoke_credential(store.directory, self.credential, store.write_file)
+            revocation_file.revoke_credential(directory, self.credential, write_file, known)
         else:
-            revocation_file.revoke_all_credentials(store.directory, store.write_file)
+            revocation_file.revoke_all_credentials(directory, write_file, known)
 
 
 class ReadmitHost(Request, frozen=True):
@@ -187,8 +203,7 @@ class SaveInvitation(Request, frozen=True):
             raise InputError(f"{store.directory} has no invitation for {self.name!r}")
         if previous:
             remove_marker(previous)
-        if self.invitation:
-            create_marker(self.invitation)
+        replace_marker(store.directory, self.name, self.invitation)
         if withdrawal:
             store.add_approvals(create_decision(store.directory, withdrawal))
         store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))

@@ -1,0 +1,89 @@
+"""The copies of revocations.json that a restore leaves alone: in /dev/shm, and at the members.
+
+The revocations in effect are the merge of the file and both copies, so the peer never writes the
+file. The members' copy is an entry of the approval ledger, which they store unread.
+"""
+
+import contextlib
+from pathlib import Path
+
+from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id
+from burstmesh.directory.approval_files import load_own_member
+from burstmesh.durable_files import replace_file
+from burstmesh.errors import InputError
+from burstmesh.mesh.node import MeshNode
+from burstmesh.net.credential import Revocations
+from burstmesh.net.revocation_file import build_revocations, merge_revocations
+from burstmesh.peer.vote_digest import (
+    create_digest_directory,
+    find_digest_directory,
+    get_vote_digest_path,
+)
+from burstmesh.training.record import hash_bytes
+
+
+class RevocationCopies:
+    """Only the holder of the directory's lock saves a copy."""
+
+    def __init__(self, directory: Path, fork_id: str | None = None) -> None:
+        self.directory = directory
+        self.fork_id = load_fork_id(directory / FOUNDERS_FILE_NAME) if fork_id is None else fork_id
+        self.ledger_key = f"{get_approver_id(load_own_member(directory))}/revocations"
+        # Another member, or another fork, may have had this path.
+        owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}".encode()).hex()[:32]
+        self._path = get_vote_digest_path(directory) / f"revocations-{owner_id}.json"
+        self._merged_path = self._path.with_suffix(".merged")
+
+    @property
+    def is_merged(self) -> bool:
+        """Whether the local copy has included that of the members since the last reboot."""
+        return bool(self._read_file(self._merged_path) and self._read_file(self._path))
+
+    def list_copies(self, approvals: ApprovalSet) -> list[bytes]:
+        copy = approvals.hosts.get(self.ledger_key)
+        return [self._read_file(self._path), copy.content if copy else b""]
+
+    def save_copy(self, content: bytes, is_merged: bool = False) -> None:
+        """Like the vote digest, the local copy may be missing, so a failure is no error."""
+        try:
+            if content != self._read_file(self._path):
+                create_digest_directory(self._path.parent, self.directory.resolve())
+                replace_file(self._path, content)
+            if is_merged and not self.is_merged:
+                replace_file(self._merged_path, b"1")
+        except (InputError, OSError):
+            with contextlib.suppress(OSError):
+                self._merged_path.unlink()
+
+    def _read_file(self, path: Path) -> bytes:
+        with contextlib.suppress(OSError):
+            if find_digest_directory(self.directory):
+                return path.read_bytes()
+        return b""
+
+
+class RevocationReplica:
+    """Updates both copies. It replaces that of the members only after a majority has answered."""
+
+    def __init__(self, copies: RevocationCopies, node: MeshNode) -> None:
+        self.is_merged = copies.is_merged
+        """False while the members may hold a revocation that `update_copies` has not returned."""
+        self._copies, self._node = copies, node
+
+    def update_copies(self) -> Revocations:
+        """Return the revocations in effect. Raise InputError if their file is unreadable."""
+        copies, ledger = self._copies, self._node.ledger
+        known = copies.list_copies(ledger.approvals)
+        content = merge_revocations(copies.directory, known)
+        revocations = build_revocations(copies.directory, content, copies.fork_id)
+        self.is_merged |= ledger.is_current
+        if find_digest_directory(copies.directory):  # Otherwise the vote file creates it soon.
+            copies.save_copy(content, self.is_merged)
+        has_entries = revocations.generation or revocations.digests
+        if ledger.is_current and has_entries and content != known[-1]:
+            now_ns = int(1e9 * self._node.context.ports.get_wall_time())
+            sequence = max(now_ns, ledger.sequences.hosts.get(copies.ledger_key, 0) + 1)
+            copy = EvidenceCopy(sequence=sequence, content=content)
+            ledger.add_approvals(ApprovalSet(hosts={copies.ledger_key: copy}))
+        return revocations

@@ -1,0 +1,108 @@
+"""A restored revocations.json admits no credential that was revoked after its backup."""
+
+import pytest
+
+from burstmesh.directory.approval_files import load_ledger
+from burstmesh.net import revocation_file
+from burstmesh.net.revocation_file import (
+    REVOCATIONS_FILE_NAME,
+    load_revocations,
+    merge_revocations,
+    revoke_all_credentials,
+    revoke_credential,
+)
+from burstmesh.peer.revocation_copies import RevocationCopies
+from tests.net import test_revocation
+from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
+from tests.support.deployment import reserve_address
+from tests.support.guests import call_command, copy_directory
+from tests.support.meshes import wait_until
+from tests.support.running_peers import kill_peer, wait_for_status
+
+
+def revoke_after_backup(directory, tmp_path, revokes_all):
+    revoked = issue_credential(directory, tmp_path / "revoked")
+    backup = copy_directory(directory, tmp_path / "backup")
+    options = ["--revoke-all"] if revokes_all else ["--revoke", revoked]
+    return backup, revoked, issue_credential(directory, tmp_path / "valid", *options)
+
+
+@pytest.mark.parametrize("revokes_all", [False, True])
+def test_rebooted_member_admits_workers_only_with_the_members_copy(
+    deployment, tmp_path, revokes_all
+):
+    deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in "ab"))
+    directory = deployment.directory / "a"
+    backup, revoked, valid = revoke_after_backup(directory, tmp_path, revokes_all)
+    a, b = (deployment.start_peer(name, worker_count=0) for name in "ab")
+    wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(b.directory).hosts)
+    for peer in (a, b):
+        kill_peer(peer)
+    a.start()
+    assert dial_pool(a, valid) == "admitted"  # A restart needs no majority.
+
+    kill_peer(a)
+    copy_directory(backup, directory)
+    remove_boot_files(directory)
+    a.start()
+    assert dial_pool(a, revoked, reports_deferral=True) == "deferred"
+    b.start()
+    wait_for_status(b, bool)
+    assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
+    assert dial_pool(a, issue_credential(directory, tmp_path / "later")) == "admitted"
+
+
+@pytest.mark.parametrize(
+    ("revokes_all", "is_rebooted"),
+    [
+        (False, False),
+        (True, False),
+        pytest.param(
+            False, True, marks=pytest.mark.xfail(strict=True, reason="no copy outlasts the reboot")
+        ),
+    ],
+)
+def test_lone_member_has_a_copy_in_shared_memory(deployment, tmp_path, revokes_all, is_rebooted):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    directory = deployment.directory / "a"
+    backup, revoked, valid = revoke_after_backup(directory, tmp_path, revokes_all)
+    copy_directory(backup, directory)
+    if is_rebooted:
+        remove_boot_files(directory)
+    later = issue_credential(directory, tmp_path / "later")
+    peer = deployment.start_peer("a", worker_count=0)
+    assert [dial_pool(peer, p) for p in (revoked, valid, later)] == ["revoked", *2 * ["admitted"]]
+    call_command("credential", directory, "--revoke", valid)
+    assert [dial_pool(peer, path) for path in (revoked, valid)] == 2 * ["revoked"]
+
+
+@pytest.mark.parametrize("clock_offset_days", [-365, 365])
+def test_revoke_all_after_a_restore_revokes_the_generation_of_the_copy(
+    tmp_path, monkeypatch, clock_offset_days
+):
+    test_revocation.shift_clock(monkeypatch, clock_offset_days)
+    revoke_all_credentials(tmp_path)
+    lost_generation, copy = load_revocations(tmp_path).generation, merge_revocations(tmp_path, [])
+    (tmp_path / REVOCATIONS_FILE_NAME).unlink()
+    test_revocation.shift_clock(monkeypatch, 0)
+    revoke_all_credentials(tmp_path)
+    generation = load_revocations(tmp_path, copies=[copy]).generation
+    assert generation not in (0, lost_generation)
+    assert (generation == load_revocations(tmp_path).generation) == (clock_offset_days < 0)
+    merged = merge_revocations(tmp_path, [copy])
+    assert merge_revocations(tmp_path, [merged, copy, b"{"]) == merged
+
+
+def test_full_list_is_emptied_by_revoke_all_and_overflows_into_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocation_file, "MAX_REVOKED_COUNT", 4)
+    copies = []
+    for _ in range(2):
+        (tmp_path / REVOCATIONS_FILE_NAME).unlink(missing_ok=True)
+        for _ in range(4):
+            revoke_credential(tmp_path, test_revocation.issue_credential())
+        copies.append(merge_revocations(tmp_path, []))
+    assert load_revocations(tmp_path, copies=copies[1:]).generation == 0
+    assert load_revocations(tmp_path, copies=copies[:1]).generation
+    revoke_all_credentials(tmp_path, copies=copies)
+    revoke_credential(tmp_path, test_revocation.issue_credential(), copies=copies)
+    assert len(load_revocations(tmp_path, copies=copies).digests) == 1
