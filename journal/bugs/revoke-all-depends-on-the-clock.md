@@ -9,4 +9,5 @@
   when the list is full.
 - **Cost:** a restored file refuses the credentials from after a `--revoke-all` that it lacks, unless
   it has none at all. A credential issued with `--revoke-all` is refused for up to a second, until the peer reads the file.
+- **Later:** [copies of the file](restored-revocations-admit-credentials.md) remove the first cost.
 - **Test:** `test_revoke_all_after_a_restore_does_not_depend_on_the_clock`, `test_clock_that_is_ahead_drops_no_revocation`.
