@@ -13,6 +13,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.directory.pending_changes import read_pending_changes
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
+from burstmesh.mesh.consensus.membership import Membership
 from tests.peer.test_lone_repair import corrupt_record
 from tests.peer.test_stored_member_histories import STEP_12_CHECKSUMS
 from tests.support.member_histories import extract_histories, reserve_address
@@ -95,6 +96,24 @@ def test_lost_change_of_the_parents_members_does_not_stall_the_fork(histories, t
         corrupt_record(peer.directory, 5, ["log"])
     holder = fork_peer(first, tmp_path / "new/a", members)
     check_training([holder, fork_peer(second, tmp_path / "new/b", members, fetches=True)], "grown")
+
+
+def test_fork_from_the_founding_step_has_the_founders(histories, tmp_path):
+    """Step 4 has changed the parent's members to one."""
+    (parent,), root = histories["shrunk"], tmp_path / "new"
+    members = (load_members(parent.directory / "members.toml")[0], create_member("x", root))
+    fork_run(fork_peer(parent, root / "a", members, step=4).directory, 4, tmp_path / "second")
+    assert load_members(tmp_path / "second/members.toml") == members
+
+
+def test_pasted_certificate_needs_no_final_newline(histories, tmp_path):
+    (parent,), root = histories["shrunk"], tmp_path / "new"
+    members = (load_members(parent.directory / "members.toml")[0], create_member("x", root))
+    pasted = [replace(member, certificate=member.certificate.strip()) for member in members]
+    assert (
+        load_members(fork_peer(parent, root / "a", pasted).directory / "founders.toml") == members
+    )
+    assert Membership(members[1], tuple(pasted), members, 0).is_member  # In a stored fork.
 
 
 def test_lone_member_replaces_its_key(histories, tmp_path):

@@ -4,6 +4,7 @@ A lab's own decisions have a second copy, since no member has one that was made 
 stopped. If a corrupt ledger lost such a withdrawal, the members would bring its approval back.
 """
 
+import logging
 import time
 from pathlib import Path
 
@@ -34,6 +35,8 @@ _REPAIR_ADVICE = (
     "it may have withdrawn this lab's earlier approval, so repair it, or delete it and repeat the "
     "lab's last approval or withdrawal"
 )
+
+logger = logging.getLogger(__name__)
 
 
 class _StoredLedger(ApprovalSet, frozen=True, kw_only=True):
@@ -71,10 +74,16 @@ def load_all_approvals(peer_directory: Path) -> ApprovalSet:
 
 
 def save_all_approvals(peer_directory: Path, own_member: Member, approvals: ApprovalSet) -> None:
-    if any(own := approvals.get_decisions(own_member)):
-        own_approvals = ApprovalSet.from_member(own_member, *own)
-        _write_approvals(peer_directory / OWN_APPROVALS_FILE_NAME, own_approvals)
+    _save_own_approvals(peer_directory, own_member, approvals)
     save_ledger(peer_directory, approvals)
+
+
+def _save_own_approvals(path: Path, own_member: Member, approvals: ApprovalSet) -> ApprovalSet:
+    """Return those of `approvals` that the file holds."""
+    own_approvals = ApprovalSet.from_member(own_member, *approvals.get_decisions(own_member))
+    if own_approvals != ApprovalSet():
+        _write_approvals(path / OWN_APPROVALS_FILE_NAME, own_approvals)
+    return own_approvals
 
 
 def load_amendment_approval(path: Path) -> AmendmentApproval | None:
@@ -102,7 +111,14 @@ def save_approval(path: Path, approval: AnyApproval, sequence: int | None = None
 
 
 def add_stored_approvals(path: Path, approvals: ApprovalSet) -> None:
-    save_all_approvals(path, load_own_member(path), load_all_approvals(path).merge(approvals))
+    merged = load_all_approvals(path).merge(approvals)
+    saved = _save_own_approvals(path, load_own_member(path), merged)
+    try:
+        save_ledger(path, merged)
+    except InputError as error:
+        if not saved.sequences.includes(approvals.sequences):
+            raise
+        logger.warning("the decision counts, but its second copy is not written: %s", error)
     remove_legacy_files(path)
 
 

@@ -5,6 +5,7 @@ import errno
 import os
 import shlex
 import shutil
+import ssl
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -229,7 +230,10 @@ def _load_new_members(members_path: Path, fetches: bool) -> Members:
             )
     if fetches and len(members) == 1:
         raise InputError(f"--fetch needs another member, but {members_path} lists only one")
-    return members
+    # The digest of a later change of members covers the text, whose white space a paste changes.
+    encodings = (ssl.PEM_cert_to_DER_cert(member.certificate.strip()) for member in members)
+    texts = map(ssl.DER_cert_to_PEM_cert, encodings)
+    return tuple(replace(m, certificate=text) for m, text in zip(members, texts, strict=True))
 
 
 def _load_founding_id(members_path: Path, stored: StoredRun, step: int) -> str:
@@ -308,7 +312,8 @@ def _select_members(source: Path, stored: StoredRun, step: int) -> _ForkMembers:
     latest = pinned = load_members(source / MEMBERS_FILE_NAME)
     pinned_step = load_membership_step(source / MEMBERS_FILE_NAME)
     changes = {0: founders} | list_member_changes(log, pinned, pinned_step)
-    if (record := stored.store.read_snapshot_record(step)) and record.members:
+    record = stored.store.read_snapshot_record(step)
+    if record and record.members and step > log.founding_step:
         changes[step] = record.members  # The log may have lost it.
     if log.head.step < pinned_step <= step:
         changes[pinned_step] = pinned

@@ -269,6 +269,8 @@ def _get_approval_status(
         digests.append(get_amendments_digest(record.amendments))
     if record and record.members:
         digests.append(get_members_digest(record.members))
+    accepted_step = node.driver.accepted_step
+    is_vote_known = record and record.step >= accepted_step
     return ApprovalStatus(
         sequences=node.ledger.sequences,
         outdated_members=[
@@ -277,7 +279,7 @@ def _get_approval_status(
             if not heartbeat.approvals.saved_sequences.includes(node.ledger.sequences)
         ],
         # A member's vote for a record that this peer does not know can still commit.
-        known_step=max(node.catch_up.known_step, 0 if record else node.driver.accepted_step),
+        known_step=max(node.catch_up.known_step, 0 if is_vote_known else accepted_step),
         proposed_digests=digests,
         upgrades=upgrades or {},
         has_latest_members=node.members.has_latest_members and not node.membership.is_outdated,

@@ -118,7 +118,7 @@ class Membership:
         """A member whose key has been replaced is another member, even under the same name."""
         own = self.own_member
         present = (member for member in self.members if member not in self.absent_members)
-        return (own.name, own.certificate) in [(m.name, m.certificate) for m in present]
+        return any(m.name == own.name and m.has_certificate(own.certificate) for m in present)
 
     @property
     def is_outdated(self) -> bool:
