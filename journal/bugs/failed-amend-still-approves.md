@@ -6,3 +6,4 @@
 - **Fix.** The command succeeds with a warning once the first file holds the decision. The peer's start writes the second.
 - **Cost.** None.
 - **Test.** `test_decision_that_only_its_first_file_holds_is_no_failure`.
+  The tester's reproduction required the failure in its set-up, and now ends there, since `amend` succeeds.

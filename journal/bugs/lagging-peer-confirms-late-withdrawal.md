@@ -7,3 +7,4 @@
 - **Fix.** Only a record of the voted step, or of a later one, ends that wait.
 - **Cost.** Such a withdrawal waits for that step, and fails after its timeout if no majority decides it.
 - **Test.** `test_record_of_an_old_step_does_not_hide_a_later_proposal`.
+  In the tester's reproduction, nine attempts of nine then gave "too late"; its set-up timed out in the tenth.

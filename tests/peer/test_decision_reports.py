@@ -13,7 +13,7 @@ from tests.support.runs import append_text
 def test_record_of_an_old_step_does_not_hide_a_later_proposal(monkeypatch):
     """A withdrawal is confirmed only once its peer has committed `known_step`."""
     simulation, (peer, *_) = start_simulation(3)
-    node, record = peer.node, simulation.checker.records[1]
+    node, record = peer.node, simulation.checker.records[0]
     proposed_step = node.catch_up.known_step + 3
     monkeypatch.setattr(node.decision, "get_record", lambda: record)
     monkeypatch.setattr(StepDriver, "accepted_step", proposed_step)
