@@ -38,7 +38,7 @@ def back_up_disk(mesh: Mesh, name: str) -> None:
     """Copy the data directory. The copy of a running peer's need not be consistent."""
     backup = mesh.directory / f"backup-{name}"
     shutil.rmtree(backup, ignore_errors=True)
-    with contextlib.suppress(shutil.Error):
+    with contextlib.suppress(shutil.Error, FileNotFoundError):
         shutil.copytree(mesh.directory / name / "data", backup)
 
 
@@ -47,9 +47,11 @@ def damage_disk(mesh: Mesh, name: str, kind: str) -> None:
     mesh.record_event("fault", fault=f"disk_{kind}", names=name)
     (mesh.damaged_names.discard if kind == "wipe" else mesh.damaged_names.add)(name)
     if kind in ("wipe", "restore"):
-        shutil.rmtree(data)
-        if kind == "restore":
-            shutil.copytree(mesh.directory / f"backup-{name}", data)
+        # A wiped peer may have been stopped, or backed up, before it created data/ again.
+        if data.exists():
+            shutil.rmtree(data)
+        if kind == "restore" and (backup := mesh.directory / f"backup-{name}").exists():
+            shutil.copytree(backup, data)
         return
     paths = sorted(data.glob({"log": "log", "snapshots": "snapshot-*"}.get(kind, "*")))
     if kind not in ("log", "snapshots"):
