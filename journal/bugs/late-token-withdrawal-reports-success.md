@@ -3,8 +3,8 @@
 - **Found by** an independent tester (a model).
 - **Symptom:** "withdrawn" for a key that was already a member. A founder then could not fetch `founders.toml`, so the run never started.
 - **Cause:** the request removed the invitation without looking at the members.
-- **Fix:** it is refused if the token's key is a member, and names `members remove`. If the name is a member or proposed, and the directory
-  cannot tell through which token, the token ends and the command still exits with 2. A replacing `invite` confirms likewise.
+- **Fix:** it is refused if the token's key is a member, and names `members remove`. If the name is a member through another or an unknown
+  token, the token ends and the command still exits with 2. A first version reported success there, which a seeded sequence found. A replacing `invite` confirms likewise.
   Members' invitations are dropped when the list is full, since they can no longer be withdrawn.
 - **Also fixed:** a member's key is served after its token's expiry. An interrupted founder could neither repeat `join` nor get a new token.
 - **Cost:** status 2 where 0 was false. Speed is not measured.

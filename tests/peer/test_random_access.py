@@ -185,6 +185,9 @@ class RunningMesh:
 
     def fork_mesh(self):
         """The fork replaces its parent, with none of its tokens, approvals or credentials."""
+        if len(self.members) > 3:  # The fork's first start would need the guest.
+            self.change_members()
+            self.check_members()
         for peer in self.peers:
             kill_peer(peer)
         heads = [len(read_steps(peer.directory)) for peer in self.peers]
@@ -236,7 +239,7 @@ class RunningMesh:
                 assert approval.members[-1] in self.approved_guests[peer.directory.name]
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 5, 6])
 def test_running_mesh_admits_no_withdrawn_key_or_revoked_credential(deployment, tmp_path, seed):
     mesh = RunningMesh(deployment, tmp_path, seed)
     actions = [

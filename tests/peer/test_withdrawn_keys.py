@@ -90,6 +90,16 @@ def test_late_withdrawal_is_refused_and_leaves_the_founder_its_token(inviter):
     assert redeem_token(inviter, token, guest, needs_run=False).founders_text
 
 
+def test_withdrawal_names_a_member_whose_use_of_the_token_a_backup_lacks(inviter):
+    token = call_command("invite", inviter, "b")
+    unused = (inviter / "invitations.toml").read_bytes()
+    redeem_token(inviter, token, create_guest("b"))
+    founding._save_founders(inviter)
+    (inviter / "invitations.toml").write_bytes(unused)
+    with pytest.raises(InputError, match="too late"):
+        call_command("invite", inviter, "b", "--withdraw")
+
+
 @pytest.mark.parametrize("options", [[], ["--withdraw"]])
 def test_withdrawal_ends_an_approval_with_another_address(member, options):
     add_guest(member, "d")

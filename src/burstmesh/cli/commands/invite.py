@@ -74,7 +74,7 @@ def _confirm_token_end(directory: Path, name: str, is_replaced: bool) -> Iterato
     from burstmesh.cli.withdrawal import confirm_withdrawal
     from burstmesh.directory.approval_files import load_member_approval
     from burstmesh.directory.invitations import accepts_founders, load_invitations
-    from burstmesh.peer.control.requests import adds_member
+    from burstmesh.peer.control.requests import adds_member, describe_late_withdrawal
     from burstmesh.peer.control.store import DecisionStore
     from burstmesh.peer.token_markers import is_unused
 
@@ -85,6 +85,8 @@ def _confirm_token_end(directory: Path, name: str, is_replaced: bool) -> Iterato
     was_unused = not invitation or is_unused(invitation)
     members = () if accepts_founders(directory) else DecisionStore(directory).get_membership()[1]
     yield
+    if any(member.name == name for member in members):
+        raise InputError(describe_late_withdrawal(name))
     approval = load_member_approval(directory)
     if (
         members
