@@ -54,10 +54,13 @@ def handle_invocation(event: object, context: Context) -> None:
                         break
                     time.sleep(POLL_INTERVAL_S)
             finally:
+                has_ended_early = worker.poll() is not None
                 worker.terminate()
         error_file.seek(0)
         errors = error_file.read()
     sys.stderr.write(errors)
+    if has_ended_early and worker.returncode in (KILLED_STATUS, -signal.SIGKILL):
+        raise RuntimeError("the worker was killed; the function may have too little memory")
     # A worker that is still starting has no handler for SIGTERM, and no task.
     if (status := worker.returncode) not in (0, -signal.SIGTERM, KILLED_STATUS):
         error_type = MemoryError if status == OUT_OF_MEMORY_STATUS else RuntimeError

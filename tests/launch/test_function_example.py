@@ -52,3 +52,11 @@ def test_deadline_during_the_start_of_a_worker_is_no_failure(tmp_path, monkeypat
     monkeypatch.syspath_prepend(tmp_path)
     invoke_handler(started_path.exists)
     assert started_path.exists()
+
+
+@pytest.mark.parametrize("statement", ["os._exit(137)", "os.kill(os.getpid(), 9)"])
+def test_function_raises_if_its_worker_is_killed(tmp_path, monkeypatch, statement):
+    (tmp_path / "sitecustomize.py").write_text(f"import os\n{statement}\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(RuntimeError, match="too little memory"):
+        invoke_handler(lambda: False)

@@ -1,5 +1,6 @@
 """The `burstmesh` entry point. Each module in `commands` is the command of the same name."""
 
+import errno
 import importlib.util
 import os
 import pkgutil
@@ -10,6 +11,8 @@ import typer
 
 from burstmesh.cli import commands
 from burstmesh.errors import InputError, MiscomputationError
+
+_DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
 
 
 def print_version(is_requested: bool) -> None:
@@ -54,7 +57,10 @@ def main() -> None:
     try:
         for name in requested_names or ([] if sys.argv[1:] == ["--version"] else names):
             app.add_typer(importlib.import_module(f"{commands.__name__}.{name}").app)
-        app(prog_name="burstmesh")
+        try:
+            app(prog_name="burstmesh")
+        finally:
+            _flush_output()
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)
@@ -75,7 +81,19 @@ def main() -> None:
         print(f"error: {text}: a path or name must be valid UTF-8; rename it", file=sys.stderr)
         sys.exit(2)
     except OSError as error:
-        if error.filename is None:
+        if error.filename is None and error.errno not in _DISK_ERRORS:
             raise
-        print(f"error: {error.filename}: {error.strerror}", file=sys.stderr)
+        subject = "" if error.filename is None else f"{error.filename}: "
+        print(f"error: {subject}{error.strerror}", file=sys.stderr)
         sys.exit(2)
+
+
+def _flush_output() -> None:
+    """At its exit, Python would print a traceback for output that a full disk refuses."""
+    try:
+        if sys.stdout:
+            sys.stdout.flush()
+    except OSError as error:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        if error.errno in _DISK_ERRORS:
+            raise

@@ -27,8 +27,11 @@ async def serve_socket(
 ) -> AsyncIterator[None]:
     async def start_server() -> asyncio.Server:
         path.unlink(missing_ok=True)
-        with _open_alias(path) as alias:
-            return await asyncio.start_unix_server(handle_client, alias)
+        with contextlib.ExitStack() as stack:
+            alias = stack.enter_context(_open_alias(path))
+            server = await asyncio.start_unix_server(handle_client, alias)
+            aliases.push(stack.pop_all())  # Since Python 3.13, closing a server uses that name.
+            return server
 
     async def retry_start() -> None:
         while not servers:
@@ -37,6 +40,7 @@ async def serve_socket(
                 servers.append(await start_server())
 
     servers: list[asyncio.Server] = []
+    aliases = contextlib.ExitStack()
     try:
         servers.append(await start_server())
     except OSError as error:  # The peer must run to free space on a full disk.
@@ -48,6 +52,7 @@ async def serve_socket(
         retry_task.cancel()
         for server in servers:
             server.close()
+        aliases.close()
         with contextlib.suppress(OSError):
             path.unlink()
 

@@ -36,6 +36,7 @@ from burstmesh.peer.startup_checks import (
 from burstmesh.planning.disk_use import predict_disk_use
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.training.sizes import estimate_gradient_bytes
+from burstmesh.worker.amended_plans import plan_step_memory
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
 
@@ -106,6 +107,11 @@ class MachineChecks:
         launcher = self.config.launcher
         try:
             plan_worker_memory(self.directory, self.run, self.engine, launcher, self._worker_count)
+            # With a cap that a committed model exceeds, the peer starts but only votes.
+            step, amendments = read_committed_amendments(self.directory)
+            run = replace(self.run, amendments=amendments)
+            for later_step in {max(a.from_step, step + 1) for a in amendments if a.model}:
+                plan_step_memory(run, later_step, launcher.memory_cap_bytes)
         except InputError as error:
             raise InputError(f"{error} (see [launcher] in peer.toml)") from None
         yield Finding(

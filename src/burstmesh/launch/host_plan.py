@@ -49,7 +49,8 @@ def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan
     cache_count, mapped_bytes = count_caches(plan, sizes), plan.weight_bytes
     if plan.keeps_weights:
         sum_capacity = plan.convert_for_aggregator().get_sum_capacity(True)
-        cache_count = int(sum_capacity < _TOTAL_BYTES_PER_VALUE * layout.size)
+        is_useful = sum_capacity < _TOTAL_BYTES_PER_VALUE * layout.size
+        cache_count = int(is_useful and plan_cache(plan, sizes, Stripe(0, 1)) is not None)
     else:
         mapped_bytes = get_largest_stage_bytes(layout, run.precision)
 

@@ -193,7 +193,8 @@ class SocketLink:
             self._acknowledged_bytes = sent_bytes
         elif self.is_open:
             counts = (s.writer.measure_acknowledged_bytes() for s in self.streams.values())
-            self._acknowledged_bytes = sum(counts)
+            # The kernel's unacknowledged bytes include the overhead of TLS, so the sum can fall.
+            self._acknowledged_bytes = max(self._acknowledged_bytes, sum(counts))
         return self._acknowledged_bytes
 
     def close(self) -> None:

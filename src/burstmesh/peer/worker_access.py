@@ -92,6 +92,7 @@ class WorkerAccess:
     def update_pilots(self, node: MeshNode, pool: Pool) -> None:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
+        pool.manager.is_run_finished = node.completion.is_confirmed
         self.release_pilots(node)
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))

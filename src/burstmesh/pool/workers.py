@@ -58,6 +58,8 @@ class WorkerManager:
         self.ready: dict[Worker, None] = {}
         """The connected workers that have sent a report, oldest first."""
         self.ledger = ledger
+        self.is_run_finished = False
+        """Whether the pilots have been told to exit."""
         self._plan_fallback = PlanFallback(context, self._remove_workers)
         self.launches = Launches(
             context, launcher, self._disconnect_worker, self._plan_fallback.handle_memory_kill
@@ -196,7 +198,8 @@ class WorkerManager:
         return worker.registration.is_replaceable
 
     def handle_loss(self, worker: Worker) -> None:
-        if worker in self.ready and worker.name not in self.launches.released:
+        is_released = self.is_run_finished or worker.name in self.launches.released
+        if worker in self.ready and not is_released:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 

@@ -57,7 +57,7 @@ from burstmesh.worker import roles
 from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.executor import Executor
-from burstmesh.worker.meter import BusyMeter, spend_cpu_time
+from burstmesh.worker.meter import BusyMeter, create_cpu_time_reader, spend_cpu_time
 from burstmesh.worker.restart import REDIAL_INTERVAL_S, Restarter, is_dial_answered
 from burstmesh.worker.session import WorkerSession
 from burstmesh.worker.status_lines import (
@@ -104,6 +104,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
     role = os.environ.get(roles.ROLE_VARIABLE, "")
     is_aggregator = not roles.computes_shards(role)
     status = StatusPrinter()
+    read_cpu_times = create_cpu_time_reader(runtime.get_cpu_seconds, restarter.is_restarted)
 
     def print_heartbeat() -> None:
         status.print_status()
@@ -113,10 +114,6 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
         print_event(name, step, fields)
         if name == "ready" and status.is_enabled:
             status.advance_state("ready")
-
-    def read_cpu_times() -> tuple[float, float]:
-        transfer_s = runtime.get_cpu_seconds()
-        return max(0.0, time.process_time() - transfer_s), transfer_s
 
     def load_engine(setup: Setup) -> WorkerResources:
         if setup.run.model.factory and LACKS_CGROUP_VARIABLE in os.environ:

@@ -39,6 +39,20 @@ class BusyMeter:
         return self.add_activities(0)
 
 
+def create_cpu_time_reader(
+    read_transfer_s: Callable[[], float], is_restarted: bool
+) -> Callable[[], tuple[float, float]]:
+    """Return `WorkerResources.read_cpu_times`. A restart keeps the process's CPU clocks."""
+    total_offset_s = time.process_time() if is_restarted else 0.0
+    transfer_offset_s = read_transfer_s() if is_restarted else 0.0
+
+    def read_cpu_times() -> tuple[float, float]:
+        transfer_s = read_transfer_s() - transfer_offset_s
+        return max(0.0, time.process_time() - total_offset_s - transfer_s), transfer_s
+
+    return read_cpu_times
+
+
 def spend_cpu_time(duration_s: float) -> None:
     """Use `duration_s` of CPU time on this thread, without the GIL."""
     data, end_s = bytes(1 << 16), time.thread_time() + duration_s

@@ -55,10 +55,6 @@ def write_report(
     if (duration_s := sum(seconds for _, _, seconds in durations)) > 0:
         summary += f", {sum(tokens for _, tokens, _ in durations) / duration_s:,.0f} tokens/s"
 
-    from burstmesh.cli.report_figure import draw_report
-
-    output.parent.mkdir(parents=True, exist_ok=True)
-    draw_report(f"{directory.resolve().name}: {summary}", steps, durations, metrics).savefig(output)
     print(summary)
     if work := [m for step in steps if (m := by_checksum.get(step.checksum)) and m.labs]:
         print(format_work_table(work))
@@ -66,5 +62,14 @@ def write_report(
         print(format_delay_tables(last_pools.values()))
     if pace := find_pace(metrics):
         print(format_pace_table(pace))
+
+    from burstmesh.cli.report_figure import draw_report
+
+    output.parent.mkdir(parents=True, exist_ok=True)
+    figure = draw_report(f"{directory.resolve().name}: {summary}", steps, durations, metrics)
+    try:
+        figure.savefig(output)
+    except OSError as error:
+        raise InputError(f"{output}: {error.strerror}") from None
     print(f"wrote {output}")
     check_log(directory)
