@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from burstmesh.config.amendments import count_tokens
+from burstmesh.data import length_changes
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.length_changes import LengthPhase, get_sequence_order
 from burstmesh.data.shard_rows import decode_row
@@ -92,3 +93,17 @@ def test_paused_sources_and_skipped_batches_repeat_no_input(tmp_path):
     batches = [corpus.read_shards(step, range(run.get_shard_count(step))) for step in range(1, 13)]
     inputs = np.concatenate([batch[:, :-1].ravel() for batch in batches])
     assert len(set(inputs)) == len(inputs) == count_tokens(run, 12)
+
+
+def test_ramp_of_lengths_computes_each_rank_once(monkeypatch):
+    """Each phase asks the earlier ones, which would repeat their work exponentially often."""
+    calls, get_rank = [], length_changes.get_sequence_rank
+    monkeypatch.setattr(
+        length_changes, "get_sequence_rank", lambda *key: calls.append(key) or get_rank(*key)
+    )
+    phases = tuple(LengthPhase(128 * (index + 1), 8) for index in range(9))
+    get_sequence_order.cache_clear()
+    order = get_sequence_order(0, 10**7, phases, 1280)
+    calls.clear()
+    order.locate_draw(0)
+    assert len(calls) == len(set(calls)) > len(phases)

@@ -68,6 +68,7 @@ class SequenceOrder:
         last_stop = self.locate_draw(draw_count - 1)[-1].stop
         last_rank = self._get_rank(epoch, (last_stop - 1) // self._length)
 
+        @lru_cache(maxsize=4096)  # Otherwise each further phase multiplies the calls.
         def get_drawn_part(index: int) -> range:
             sequence = range(index * self._length, (index + 1) * self._length)
             if (rank := self._get_rank(epoch, index)) == last_rank:

@@ -1,0 +1,57 @@
+"""Work that should grow linearly with its input. It is counted in calls, never timed."""
+
+import cProfile
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.config.run import Amendment, OptimizerChange
+from burstmesh.data.mixture import get_data_position
+from burstmesh.directory.startup import open_run
+from burstmesh.model.engines import get_layout
+from burstmesh.reference.trainer import run_reference
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.store import Store
+from tests.support.pool_simulation import create_warm_pool
+from tests.support.runs import create_run
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the work is quadratic")
+
+
+def count_calls(function, *arguments):
+    profile = cProfile.Profile()
+    profile.runcall(function, *arguments)
+    return sum(entry.callcount for entry in profile.getstats())
+
+
+def test_data_position_is_linear_in_the_amendments(tmp_path):
+    def count_position_calls(count):
+        change = OptimizerChange(learning_rate=1e-3)
+        amendments = tuple(Amendment(from_step=2 + i, optimizer=change) for i in range(count))
+        return count_calls(get_data_position, replace(run, amendments=amendments), count + 2)
+
+    run = create_run(tmp_path, steps=1000)
+    assert count_position_calls(600) < 3 * count_position_calls(300)
+
+
+def test_start_lists_its_directory_equally_often_for_any_number_of_kept_steps(
+    tmp_path, monkeypatch
+):
+    def count_listings(last_step):
+        run_reference(run, tmp_path / "run", 1, last_step)
+        listings.clear()
+        open_run(run, get_layout(run), tmp_path / "run", member_count=1)
+        return len(listings)
+
+    listings, list_files = [], DiskDirectory.list_files
+    monkeypatch.setattr(DiskDirectory, "list_files", lambda d: listings.append(d) or list_files(d))
+    monkeypatch.setattr(Store, "is_permanent_step", lambda _, step: step > 0)
+    run = create_run(tmp_path, steps=128, batch={"sequences": 1}, model={"layers": 1})
+    assert count_listings(64) == count_listings(128)
+
+
+def test_step_is_linear_in_its_tasks():
+    def count_step_calls(shard_count):
+        return count_calls(create_warm_pool(shard_count, workers=2).measure_step)
+
+    assert count_step_calls(600) < 6.3 * count_step_calls(100)
