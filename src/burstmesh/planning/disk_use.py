@@ -13,7 +13,7 @@ SNAPSHOT_COUNT = 2
 LOG_BYTES_PER_STEP = 220
 METRICS_BYTES_PER_STEP = 1000
 """A line of metrics.jsonl and a TensorBoard event, without the entries of the labs."""
-METRICS_BYTES_PER_LAB = 60
+METRICS_BYTES_PER_LAB = 290
 
 
 class DiskUse(msgspec.Struct, frozen=True, kw_only=True):
