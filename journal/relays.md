@@ -17,7 +17,7 @@ Only the chosen ones were built, except where there are numbers.
 | How a standalone relay learns of changes | It names members by their keys. One member's report admits a key, and equal reports of half of them remove one | The report with the highest step, as first built: one leaked key locked the others out. A majority for every change: the new member may be needed for that majority |
 | Which relay a pair uses | Round robin by the pair's indexes, among the relays that list both: 15, 18, 15 and 18 of 66 links, and 20 to 24 after a failure | A hash of the pair, whose expected spread is 16.5 ± 3.5 |
 | Who is relayed | Any pair that has had no link for 5 s. A member with an address registers only while it lacks a direct link | Only pairs without any address, as first built: two closed ports got no link. Permanent registrations: a second link between every two members |
-| Which proxy | `BURSTMESH_PROXY`, through python-socks | `HTTPS_PROXY`, which would redirect working meshes on hosts that set it for downloads |
+| Which proxy | `BURSTMESH_PROXY`, at first through python-socks (bugs/proxy-handshake-fails-with-ordinary-proxies.md) | `HTTPS_PROXY`, which would redirect working meshes on hosts that set it for downloads |
 
 ## Throughput
 

@@ -10,6 +10,7 @@ the bulk threads.
 
 import asyncio
 import contextlib
+import ipaddress
 import logging
 import math
 from collections.abc import Callable
@@ -23,7 +24,13 @@ from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
-from burstmesh.net.sockets import avoid_bbr, count_arrived_bytes, is_local, measure_round_trip
+from burstmesh.net.sockets import (
+    avoid_bbr,
+    count_arrived_bytes,
+    find_network_host,
+    is_local,
+    measure_round_trip,
+)
 from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, Stream
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 
@@ -54,6 +61,8 @@ class SocketLink:
         self.local_host = ""
         """This end's IP address, once a TCP link is open."""
         self.is_same_host = False
+        self.is_proxied = False
+        """Its sockets end at BURSTMESH_PROXY, so their addresses say nothing of the remote."""
         self.relay_name: str | None = None
         self.protocol = protocol
         self.is_outbound = is_outbound
@@ -114,8 +123,11 @@ class SocketLink:
             if self.protocol.avoids_bbr:
                 avoid_bbr(control_socket)
             self.local_host = control_socket.getsockname()[0]
-            with contextlib.suppress(OSError):  # The remote may have reset the connection already.
-                self.is_same_host = control_socket.getpeername()[0] == self.local_host
+            if not self.is_proxied:
+                with contextlib.suppress(OSError):  # The remote may have reset the connection.
+                    self.is_same_host = control_socket.getpeername()[0] == self.local_host
+            elif ipaddress.ip_address(self.local_host).is_loopback:
+                self.local_host = find_network_host() or self.local_host
         self.is_open = True
         self._payload_streams = [s for s in self.streams.values() if s is not control] or [control]
         control.writer.queues.append(self._messages)

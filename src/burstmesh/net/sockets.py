@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import ipaddress
 import os
 import resource
 import secrets
@@ -32,6 +33,7 @@ BACKLOG = 4096
 NEXT_ADDRESS_DELAY_S = 0.5
 """After this, a host's next address is tried beside the earlier ones, which may be filtered."""
 
+_SIOCGIFADDR = 0x8915
 _MAX_RENO_RTT_S = 0.02
 _CONGESTION_NAME_BYTES = 16
 _TCP_NOTSENT_LOWAT = 25
@@ -41,6 +43,8 @@ _TCP_NOTSENT_LOWAT = 25
 _TCP_INFO = struct.Struct("=68xI")
 # The same, up to tcpi_bytes_received.
 _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
+# Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
+_INTERFACE_ADDRESS = struct.Struct("=16s4x4s16x")
 # Linux's struct ucred: the process, user and group ids.
 _PEER_CREDENTIALS = struct.Struct("=iII")
 
@@ -122,6 +126,28 @@ async def _connect_socket(
         connection.close()
         raise
     return connection
+
+
+def find_network_host() -> str | None:
+    """Return this host's address on its widest IPv4 route, or else a global IPv6 address."""
+    routes = _read_table("/proc/net/route")[1:]
+    # Columns 0, 6 and 7 are the interface, the metric and the mask.
+    for route in sorted(routes, key=lambda row: (int(row[7], 16).bit_count(), int(row[6]))):
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+            request = _INTERFACE_ADDRESS.pack(os.fsencode(route[0]), b"")
+            _, address = _INTERFACE_ADDRESS.unpack(fcntl.ioctl(probe, _SIOCGIFADDR, request))
+            if not (host := ipaddress.IPv4Address(address)).is_loopback:
+                return str(host)
+    for address, _, _, scope, *_ in _read_table("/proc/net/if_inet6"):
+        if int(scope, 16) == 0:
+            return str(ipaddress.IPv6Address(int(address, 16)))
+    return None
+
+
+def _read_table(path: str) -> list[list[str]]:
+    with contextlib.suppress(OSError), open(path, errors="surrogateescape") as stream:
+        return [line.split() for line in stream]
+    return []
 
 
 def is_local(connection: socket.socket) -> bool:

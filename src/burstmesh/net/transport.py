@@ -124,6 +124,9 @@ class Transport:
             if link.remote.role == "member" and link.remote.name in revoked:
                 link.abort("the member's certificate is no longer pinned")
 
+    def get_member_name(self, der: bytes) -> str | None:
+        return self._member_names.get(der)
+
     def set_revocations(self, revocations: Revocations) -> None:
         """Close and refuse the links of these workers. A peer forwards the list to its workers."""
         if revocations != self.revocations:
@@ -184,8 +187,9 @@ class Transport:
         With `is_standby`, both ends activate the link when a relayed one between them closes. They
         close it when a new one opens.
         """
-        open_socket = open_socket or partial(self._open_socket, address, remote.role)
         link = self._create_link(remote, protocol, handler, is_outbound=True)
+        link.is_proxied = not open_socket and bool(self._select_proxy_url(address, remote.role))
+        open_socket = open_socket or partial(self._open_socket, address, remote.role)
         link.is_standby = is_standby
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
@@ -208,11 +212,14 @@ class Transport:
         ]
         return link
 
-    async def _open_socket(self, address: str, remote_role: Role = "member") -> socket.socket:
+    def _select_proxy_url(self, address: str, remote_role: Role) -> str | None:
         """Workers share a network, so only a link that may leave it uses the proxy."""
         is_local = remote_role == "worker" or address.startswith(sockets.LOCAL_PREFIX)
-        if self._proxy_url and not is_local:
-            return await open_proxy_connection(self._proxy_url, address)
+        return None if is_local else self._proxy_url
+
+    async def _open_socket(self, address: str, remote_role: Role = "member") -> socket.socket:
+        if proxy_url := self._select_proxy_url(address, remote_role):
+            return await open_proxy_connection(proxy_url, address)
         max_segment_bytes = sockets.MAX_MEMBER_SEGMENT_BYTES if self.credential.is_member else None
         return await sockets.open_connection(address, max_segment_bytes)
 
