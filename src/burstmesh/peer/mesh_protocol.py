@@ -20,6 +20,8 @@ from burstmesh.training.record import hash_bytes
 MESH_PROTOCOL_VERSION = 6
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
+MAX_FIELD_LENGTH = 1024
+"""A longer setting is sent as its digest, since the size of a Hello is limited."""
 
 
 def hash_founders(founders: Members) -> bytes:
@@ -31,10 +33,16 @@ def compute_run_key(identity: RunIdentity, founders: Members) -> bytes:
     return hash_bytes(identity.fingerprint + identity.fork_id.encode() + hash_founders(founders))
 
 
+def _shorten_field(value: str) -> str:
+    if len(value) <= MAX_FIELD_LENGTH:
+        return value
+    return f"{len(value)} characters with the digest {hash_bytes(value.encode()).hex()}"
+
+
 def build_mesh_protocol(identity: RunIdentity, founders: Members, layout: Layout) -> WireProtocol:
     fields = {
         "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
-        **identity.fields,
+        **{key: _shorten_field(value) for key, value in identity.fields.items()},
         "fork_id": identity.fork_id,
         FOUNDERS_FILE_NAME: hash_founders(founders).hex(),
     }
