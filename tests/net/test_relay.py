@@ -10,12 +10,12 @@ from collections import Counter
 import pytest
 
 from burstmesh.config.members import Member
-from burstmesh.net import relay_client
+from burstmesh.net import relay_client, relay_server
 from burstmesh.net.credential import parse_token
 from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.identity import create_member_credential, issue_worker_token
 from burstmesh.net.relay_client import RelayClient
-from burstmesh.net.relay_protocol import create_relay_protocol
+from burstmesh.net.relay_protocol import RELAY_TIMEOUT_S, create_relay_protocol
 from burstmesh.net.relay_server import MAX_CIRCUITS_PER_PAIR, RelayServer
 from burstmesh.net.transport import Transport
 from tests.net.nodes import PROTOCOL, Node, Note, run_on_loop
@@ -302,3 +302,37 @@ async def test_circuits_of_one_pair_are_limited():
     for circuit in circuits:
         circuit.close()
     assert (await a.dial_member("b")).is_open
+
+
+@run_on_loop
+async def test_circuit_ends_only_when_both_directions_are_silent(monkeypatch):
+    relay, a, b = create_nodes("relay", "a", "b")
+    (await a.dial_member("b")).close()
+    monkeypatch.setattr(relay_server, "SILENCE_TIMEOUT_FACTOR", 1 / RELAY_TIMEOUT_S)
+    loop, answers = asyncio.get_running_loop(), []
+    b.transport.accept_circuit = lambda _, address, answer: answers.append(
+        asyncio.create_task(b.transport.open_circuit(address, answer))
+    )
+    with await request_circuit(a.transport, relay, "b") as caller, await answers[0] as callee:
+        for _ in range(50):  # 2.5 timeouts
+            await loop.sock_sendall(callee, b"x")
+            assert await loop.sock_recv(caller, 1) == b"x"
+            await asyncio.sleep(0.05)
+        assert await asyncio.wait_for(loop.sock_recv(caller, 1), 60) == b""
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+@run_on_loop
+async def test_member_among_the_standalone_relays_gets_one_registration(host):
+    relay = RelayNode("relay")
+    address = f"{host}:{relay.port}"
+    a, b = (RelayNode(name, standalone_addresses=[address]) for name in "ab")
+    for node in (relay, a, b):
+        node.set_members(relay, a, b)
+    await wait_until(
+        lambda: all("member relay" in n.client.errors.get(address, "") for n in (a, b))
+    )
+    await wait_until(lambda: a.client.list_relays("b") and b.client.list_relays("a"))
+    link = await a.dial_member("b")
+    await asyncio.sleep(10 * relay_client.POLL_INTERVAL_S)
+    assert link.is_open and link.relay_name == "relay"

@@ -110,3 +110,20 @@ async def test_relay_forwards_on_a_full_disk_and_repeats_its_write(tmp_path, mon
     assert not task.done() and (await a.dial_member("b")).is_open
     is_full = False
     await wait_until(lambda: len(load_members(tmp_path / "members.toml")) == 2)
+
+
+@run_on_loop
+async def test_relay_of_two_members_follows_a_replacement_that_the_old_key_approves(tmp_path):
+    task, address, (a, b) = start_relay(tmp_path, "ab")
+    new_b = RelayNode("b", standalone_addresses=[address])
+    b.client.set_approved_members((a.member, RelayNode("b").member))
+    await wait_until(lambda: b.client.is_registered(address))
+    for node in (a, new_b):
+        node.transport.set_members(members := (a.member, new_b.member))
+        node.client.set_members(members, 5)
+    assert (await new_b.dial_member("a")).is_open
+    assert load_members(tmp_path / "members.toml") == (a.member, b.member)
+    b.client.set_approved_members(members)
+    await wait_until(lambda: b.client.errors)
+    assert load_members(tmp_path / "members.toml") == members
+    assert not task.done()

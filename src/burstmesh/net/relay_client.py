@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
+from burstmesh.net.connection import TlsConnection
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.link import SocketLink
@@ -38,6 +39,7 @@ STANDBY_RETRY_S = 5.0
 MIN_BACKOFF_S = 30.0
 MAX_BACKOFF_S = 3600.0
 """A link that has lasted this long resets the backoff of its route."""
+MEMBER_RELAY_REMARK = "which relays on its own port anyway"
 
 
 @dataclass
@@ -80,10 +82,13 @@ class RelayClient:
         self._own_name = transport.credential.name
         self._standalone_addresses = standalone_addresses
         self._member_list = MemberList(0, ())
+        self._approved_key_names: frozenset[str] = frozenset()
         self._guest_list = GuestList(())
         self._members: dict[str, Member] = {}
         self._key_names: dict[str, str] = {}
         self._addresses: dict[str, str] = {}
+        self._member_addresses: set[str] = set()
+        """Those of `standalone_addresses` at which a member has answered."""
         self._registrations: dict[str, SocketLink] = {}
         self._registered_names: dict[str, frozenset[str]] = {}
         self._suspected_at_bytes: dict[str, int] = {}
@@ -105,9 +110,16 @@ class RelayClient:
         self._key_names = {member.name: get_key_name(member) for member in members}
         keys = tuple(replace(member, address=None) for member in self._members.values())
         self._member_list = MemberList(membership_step, keys)
+        self._member_addresses.clear()
         self._update_addresses()
         for link in self._registrations.values():
             self._send_member_list(link)
+
+    def set_approved_members(self, members: Sequence[Member]) -> None:
+        if (key_names := frozenset(map(get_key_name, members))) != self._approved_key_names:
+            self._approved_key_names = key_names
+            for link in self._registrations.values():
+                self._send_member_list(link)
 
     def set_guests(self, certificates: tuple[str, ...]) -> None:
         if certificates != self._guest_list.certificates:
@@ -140,7 +152,18 @@ class RelayClient:
             task.cancel()
 
     def handle_open(self, link: Link) -> None:
-        self.errors.pop(link.remote.name, None)
+        relay_name = link.remote.name
+        connection = self._registrations[relay_name].streams[0].connection
+        assert isinstance(connection, TlsConnection)
+        name = self._transport.get_member_name(connection.get_remote_der())
+        if name and relay_name in self._standalone_addresses:
+            # A relay keeps one registration of each member, so two would keep closing each other.
+            self._member_addresses.add(relay_name)
+            self.errors[relay_name] = f"it is member {name}, {MEMBER_RELAY_REMARK}"
+            logger.warning("no link to relay %s: %s", relay_name, self.errors[relay_name])
+            link.close()
+            return
+        self.errors.pop(relay_name, None)
         self._send_member_list(link)
         link.send(self._guest_list)
 
@@ -162,9 +185,9 @@ class RelayClient:
         self._suspected_at_bytes.pop(relay_name, None)
         # A relay is not authenticated, so its text must not reach a terminal unescaped.
         reason = ascii(link.close_reason)[1:-1]
-        if relay_name not in self._addresses:
+        if relay_name not in (*self._addresses, *self._standalone_addresses):
             self.errors.pop(relay_name, None)
-        elif self.errors.get(relay_name) != reason:
+        elif relay_name not in self._member_addresses and self.errors.get(relay_name) != reason:
             self.errors[relay_name] = reason
             logger.info("no link to relay %s: %s", relay_name, reason)
         for relayed_link, dial in self._dials.items():
@@ -175,7 +198,8 @@ class RelayClient:
         outbound_names = [name for name, member in self._members.items() if not member.address]
         needs_all = self._own_name in outbound_names and len(outbound_names) > 1
         # Every member registers with a standalone relay, which has no other source of the members.
-        self._addresses = {address: address for address in self._standalone_addresses} | {
+        addresses = (a for a in self._standalone_addresses if a not in self._member_addresses)
+        self._addresses = {address: address for address in addresses} | {
             name: member.address
             for name, member in self._members.items()
             if member.address and name != self._own_name
@@ -191,7 +215,7 @@ class RelayClient:
 
     def _send_member_list(self, link: Link) -> None:
         if link.remote.name in self._standalone_addresses:
-            link.send(self._member_list)
+            link.send(replace(self._member_list, approved_key_names=self._approved_key_names))
 
     def _dial_link(
         self,

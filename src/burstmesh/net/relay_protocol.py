@@ -37,6 +37,8 @@ class MemberList(msgspec.Struct, frozen=True, tag=True):
 
     membership_step: Index
     members: tuple[Member, ...]
+    approved_key_names: frozenset[str] = frozenset()
+    """Those of the next members, if the sender has approved a change."""
 
 
 class GuestList(msgspec.Struct, tag=True):

@@ -172,20 +172,25 @@ class RelayServer:
             return
         try:
             await caller.send_message(HANDSHAKE, Welcome(self._timeout_s))
-            async with asyncio.TaskGroup() as directions:
-                directions.create_task(self._forward_bytes(caller.socket, callee_socket.result()))
-                directions.create_task(self._forward_bytes(callee_socket.result(), caller.socket))
+            ends = caller.socket, callee_socket.result()
+            async with asyncio.timeout(None) as silence, asyncio.TaskGroup() as directions:
+                for source, destination in (ends, ends[::-1]):
+                    directions.create_task(self._forward_bytes(source, destination, silence))
         except* OSError:
             pass  # Each member sees its stream close.
 
-    async def _forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
-        """Read only after the previous data is sent, so that a slow receiver slows its sender."""
+    async def _forward_bytes(
+        self, source: socket.socket, destination: socket.socket, silence: asyncio.Timeout
+    ) -> None:
+        """Read only after the previous data is sent, so that a slow receiver slows its sender.
+
+        Both directions postpone `silence`, since a guest sends nothing during its download.
+        """
         loop = asyncio.get_running_loop()
         sockets.avoid_bbr(destination)
-        while True:
-            async with asyncio.timeout(SILENCE_TIMEOUT_FACTOR * self._timeout_s):
-                data = await loop.sock_recv(source, BUFFER_BYTES)
-            if not data:
+        while not silence.expired():
+            silence.reschedule(loop.time() + SILENCE_TIMEOUT_FACTOR * self._timeout_s)
+            if not (data := await loop.sock_recv(source, BUFFER_BYTES)):
                 raise ConnectionError("closed by the remote")
             await loop.sock_sendall(destination, data)
             self.forwarded_bytes += len(data)

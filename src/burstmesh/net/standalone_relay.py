@@ -45,6 +45,9 @@ class StandaloneRelay:
 
     One member's report admits further keys, which takes nothing from the others. Only the equal
     reports of half of the members, and of at least two, replace the list and so remove a key.
+
+    A replaced member may never learn of its replacement. So in a list of two, its approval of the
+    change counts as its report.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -59,6 +62,7 @@ class StandaloneRelay:
             load_membership_step(self._members_path), load_members(self._members_path)
         )
         self._reports: dict[str, MemberList] = {}
+        self._approved_key_names: dict[str, frozenset[str]] = {}
         self._write_retry: asyncio.TimerHandle | None = None
         if not os.access(directory, os.W_OK):
             raise InputError(f"{directory} is not writable, so the relay cannot save its members")
@@ -98,11 +102,24 @@ class StandaloneRelay:
                 get_subject_id(member.certificate)
         except Exception as error:  # `cryptography` raises several types for a certificate.
             raise ProtocolError(str(error)) from None
-        self._reports[key_name] = report
-        quorum = min(len(members), max(2, math.ceil(len(members) / 2)))
-        if report != self._member_list and list(self._reports.values()).count(report) >= quorum:
-            self._adopt_members(report)
+        self._reports[key_name] = MemberList(report.membership_step, report.members)
+        self._approved_key_names[key_name] = report.approved_key_names
+        if member_list := next(filter(self._has_quorum, self._reports.values()), None):
+            self._adopt_members(member_list)
         self._pin_members()
+
+    def _has_quorum(self, new_list: MemberList) -> bool:
+        member_count = len(self._member_list.members)
+        new_key_names = frozenset(map(get_key_name, new_list.members))
+        supporters = {key_name for key_name, report in self._reports.items() if report == new_list}
+        if member_count == 2:
+            supporters.update(
+                key_name
+                for key_name in self._reports.keys() - new_key_names
+                if self._approved_key_names[key_name] == new_key_names
+            )
+        quorum = min(member_count, max(2, math.ceil(member_count / 2)))
+        return new_list != self._member_list and len(supporters) >= quorum
 
     def _adopt_members(self, member_list: MemberList) -> None:
         members, step = member_list.members, member_list.membership_step

@@ -51,6 +51,7 @@ class MemberRouter:
         neighbors = self._node.neighbors
         while True:
             await asyncio.sleep(self._node.ticker.interval_s)
+            self._report_approval()
             members = self._node.membership.pinned_members
             routes = neighbors.get_relay_names()
             direct_names = set(neighbors.list_names()).difference(routes)
@@ -77,6 +78,12 @@ class MemberRouter:
             and name in heartbeat.links.live_members
             and name not in heartbeat.links.relay_names
         )[:RELAYS_PER_LINK]
+
+    def _report_approval(self) -> None:
+        membership = self._node.membership
+        _, approval = self._node.ledger.approvals.get_decisions(membership.own_member)
+        is_outstanding = approval and approval.is_outstanding(membership.pinned_members_step)
+        self._relays.set_approved_members(approval.members if approval and is_outstanding else ())
 
     def _is_relay_needed(self, name: str) -> bool:
         """A guest may find this peer's port closed too."""
