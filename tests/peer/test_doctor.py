@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from burstmesh.doctor.checks import check_peer
 from tests.support.deployment import reserve_address
 from tests.support.running_peers import wait_for_status
@@ -60,3 +62,19 @@ def test_links_of_a_running_mesh(deployment):
     path = deployment.directory / "c/run.toml"
     path.write_text(path.read_text().replace("seed = 1", "seed = 2"))
     assert "seed differs" in list_errors(path.parent)["link to a"]
+
+
+@pytest.mark.parametrize("settings", ['kind = "external"', 'kind = "lambda"\nfunction = "f"'])
+def test_remote_workers_need_a_listen_address(deployment, settings):
+    deployment.run_init(f"--peer=r={reserve_address()}", "--peer=a")
+    directory = deployment.directory / "a"
+    append_text(directory / "peer.toml", f"[launcher]\n{settings}")
+    assert "listen = " in list_errors(directory, 0.1)["ports"]
+    assert "listen = " in run_cli("peer", directory, expected_status=2, timeout_s=60).stderr
+    assert "listen = " in run_cli("credential", directory, "--output", directory / "token").stderr
+
+
+def test_init_refuses_a_relay_at_the_address_of_a_member(deployment):
+    options = ["--peer=a=a.invalid:7000", "--peer=b", "--relay=hub=a.invalid:7000"]
+    arguments = ["init", deployment.run_path, "--dir", deployment.directory, *options]
+    assert "the address of member a" in run_cli(*arguments, expected_status=2).stderr

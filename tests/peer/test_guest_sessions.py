@@ -106,3 +106,18 @@ async def test_error_after_the_use_of_a_token_keeps_the_guests_key(inviter, tmp_
             await join_mesh(token, directory, None, None, 60)
         assert load_invitations(inviter)["b"].redemption
         assert (await join_mesh(token, directory, None, None, 60)).run
+
+
+@run_on_loop
+async def test_download_lasts_until_the_guest_has_closed(inviter):
+    """The end of the founding closes the circuits, whose buffers may hold the end of a file."""
+    token = call_command("invite", inviter, "b")
+    with serve_guests(inviter) as guests:
+        connection = await send_request(token, create_guest("b"))
+        with connection.socket:
+            for _ in (await connection.receive_message(REPLY_PROTOCOL)).run.file_names:
+                while (await connection.receive_message(REPLY_PROTOCOL)).data:
+                    pass
+            await asyncio.sleep(0.2)
+            assert guests.is_sending_files
+        await wait_until(lambda: not guests.is_sending_files)

@@ -18,6 +18,10 @@ from burstmesh.config.run import DEFAULT_SOURCE_NAME, FilePatterns, PositiveInt,
 from burstmesh.config.toml import format_toml, load_toml
 from burstmesh.errors import InputError
 
+LISTEN_ADVICE = (
+    "peer.toml has no `listen`, so the peer has only a random loopback port, which no pilot and no "
+    'worker on another host can dial; add a line such as listen = "0.0.0.0:7000" above its tables'
+)
 _HEADER = """\
 # This lab's own settings. None of them affects the result, and the peer reads them when it starts.
 # docs/configuration.md has every key, and `burstmesh doctor` checks them.
@@ -86,6 +90,11 @@ class PeerConfig(Section, frozen=True, kw_only=True):
             check_relay_addresses(self.relays)
         except InputError as error:
             raise ValueError(f"relays: {error}") from error
+
+    @property
+    def needs_listen(self) -> bool:
+        """A launch command may run its worker on this host, and is told the random port."""
+        return self.launcher.kind in ("external", "lambda")
 
 
 def suggest_peer_directory(path: Path) -> str:

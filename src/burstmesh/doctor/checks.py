@@ -6,6 +6,8 @@ from pathlib import Path
 
 import uvloop
 
+from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
+from burstmesh.config.peer import LISTEN_ADVICE
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
@@ -15,7 +17,7 @@ from burstmesh.doctor.machine import MachineChecks
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerFoundingError, fetch_status
 from burstmesh.peer.joining.admission import describe_founding
-from burstmesh.peer.joining.client import awaits_founders, fetch_founders
+from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
 
 
 def check_peer(
@@ -28,6 +30,8 @@ def check_peer(
         is_running = True
     checks = MachineChecks(directory, worker_count, is_running)
     yield from checks.run_checks()
+    if not checks.config.listen and checks.config.launcher.kind != "local":
+        yield Finding("error" if checks.config.needs_listen else "warning", "ports", LISTEN_ADVICE)
     try:
         yield from check_running_links(checks, status) if status else _probe_links(checks, wait_s)
     except DirectoryInUseError as error:
@@ -39,7 +43,7 @@ def check_peer(
 def _probe_links(checks: MachineChecks, wait_s: float | None) -> list[Finding]:
     directory, wait = checks.directory, None
     if awaits_founders(directory):
-        wait = uvloop.run(fetch_founders(directory, PROBE_TIMEOUT_S))
+        wait = uvloop.run(fetch_founders(directory, wait_s or PROBE_TIMEOUT_S))
     elif accepts_founders(directory):
         wait = describe_founding(directory)
     if wait:
@@ -48,4 +52,6 @@ def _probe_links(checks: MachineChecks, wait_s: float | None) -> list[Finding]:
         return [Finding("warning", "links", "not checked, since that needs the corpus and model")]
     # The others keep one link to each member, so a probe would replace a running peer's.
     with lock_directory(directory):
+        adopt_copied_founders(directory)
+        checks.members = load_members(directory / MEMBERS_FILE_NAME)  # The final founders.
         return uvloop.run(LinkProbe(checks, checks.identity_fields).probe_links(wait_s))

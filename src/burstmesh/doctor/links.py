@@ -21,6 +21,8 @@ from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
+from burstmesh.net.relay_client import MEMBER_RELAY_REMARK
+from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.storage.identity import RunIdentity
@@ -35,6 +37,7 @@ NO_ANSWER = "no answer"
 _REMEDIES = (
     ("does not accept this certificate", True, "a majority must first approve this lab"),
     ("certificate is not accepted", False, "compare `burstmesh members list` in both labs"),
+    (MEMBER_RELAY_REMARK, False, "remove that address from `relays` in peer.toml"),
     ("version differs", False, "install the same version of burstmesh in both labs"),
     ("differs", False, "both labs need the same run, so compare that setting or file"),
     ("BURSTMESH_PROXY", False, "the host must run, and the proxy must allow CONNECT to its port"),
@@ -94,6 +97,8 @@ class LinkProbe:
             network.relays.is_relay_needed = lambda name: name in self._routes
             network.set_members(checks.members, step)
             network.transport.serve("member", self._protocol, self)
+            # A founder may still lack founders.toml, and takes an unknown token for a withdrawal.
+            GuestServer(checks.directory, network, redeems_tokens=False).reload_invitations()
             if checks.config.listen:
                 with contextlib.suppress(InputError):  # The check of the ports has reported it.
                     network.transport.listen(checks.config.listen)

@@ -1,5 +1,6 @@
 """The `credential` command."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -33,6 +34,7 @@ def manage_credentials(
     ] = False,
 ) -> None:
     """Issue or revoke credentials with which `burstmesh worker` can join this peer's pool only."""
+    from burstmesh.config.peer import LISTEN_ADVICE, is_peer_directory, load_peer_config
     from burstmesh.directory.approval_files import load_ledger
     from burstmesh.durable_files import replace_file
     from burstmesh.net import revocation_file
@@ -64,6 +66,8 @@ def manage_credentials(
         replace_file(output, f"{token}\n".encode(), mode=0o600)
         suffix = ", and renewed while it is in use" if renew else ""
         print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours{suffix}")
+        if is_peer_directory(peer_directory) and not load_peer_config(peer_directory).listen:
+            print(f"warning: {LISTEN_ADVICE}", file=sys.stderr)
 
 
 def _read_credential(option: str, path: Path) -> "Credential | None":

@@ -105,6 +105,13 @@ def initialize_mesh(
     ]
     new_names = {peer.config.name for peer in peers}
     others = [member for member in current_members if member.name not in new_names]
+    owners = {m.address: m.name for m in others} | {p.address: p.config.name for p in peers}
+    for name, address in relays.items():
+        if address in owners:
+            raise InputError(
+                f"--relay {name} has the address of member {owners[address]}, which relays on its "
+                "own port anyway; omit that option"
+            )
     if others and not (relays or any(m.address for m in others) or any(p.address for p in peers)):
         raise InputError("no member has an address, so add each of the mesh's relays with --relay")
     membership_step = load_membership_step(members_path) if members_path else None

@@ -14,6 +14,7 @@ from burstmesh.cli.arguments import (
     parse_size_option,
 )
 from burstmesh.cli.process import configure_logging, exit_on_signal
+from burstmesh.errors import InputError
 
 _COLLECTION_THRESHOLD = 10_000
 """With the default of 700, a scheduler pass over 200 workers promotes its own temporaries."""
@@ -32,6 +33,7 @@ def start_peer(
 ) -> None:
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
+        from burstmesh.config.peer import LISTEN_ADVICE, load_peer_config
         from burstmesh.peer.opened_peer import PeerOptions
         from burstmesh.peer.process import run_peer
         from burstmesh.worker.allocator import use_single_heap
@@ -43,6 +45,9 @@ def start_peer(
         peer_options = PeerOptions(
             workers, until_step, parse_size_option("--peer-memory", peer_memory)
         )
+        config = load_peer_config(peer_directory)
+        if config.needs_listen and not config.listen:
+            raise InputError(f'launcher.kind is "{config.launcher.kind}", but {LISTEN_ADVICE}')
         program = run_peer(peer_directory, peer_options)
     if program:
         os.execv(program, [program, *sys.argv[1:]])

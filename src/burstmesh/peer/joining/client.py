@@ -18,8 +18,11 @@ from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
     Member,
     check_member_name,
+    compact_certificate,
     format_members,
     get_listen_address,
+    load_members,
+    load_membership_step,
 )
 from burstmesh.config.peer import PeerConfig, format_peer_config, is_peer_directory
 from burstmesh.config.run import Section
@@ -149,11 +152,26 @@ async def fetch_founders(directory: Path, timeout_s: float) -> str | None:
     connection = await connect_to_inviter(parse_invitation_token(state.token), timeout_s)
     with connection.socket:
         offer = await _request_offer(connection, _build_request(state, directory, needs_run=False))
-    _save_members(directory, offer)
     if not offer.founders_text:
         return offer.admission
+    _save_members(directory, offer)
     remove_file(directory / JOIN_FILE_NAME)
     return None
+
+
+def adopt_copied_founders(directory: Path) -> None:
+    """Complete a directory with a copied founders.toml: `join` has listed only earlier founders."""
+    if not (directory / JOIN_FILE_NAME).exists() or awaits_founders(directory):
+        return
+    founders, path = load_members(directory / FOUNDERS_FILE_NAME), directory / MEMBERS_FILE_NAME
+    keys, listed_keys = (
+        {compact_certificate(member.certificate) for member in members}
+        for members in (founders, load_members(path))
+    )
+    is_founder = compact_certificate(load_member_credential(directory).certificate) in keys
+    if is_founder and keys != listed_keys and not load_membership_step(path):
+        replace_file(path, format_members(founders).encode())
+    remove_file(directory / JOIN_FILE_NAME)
 
 
 def _check_unjoined(directory: Path) -> None:

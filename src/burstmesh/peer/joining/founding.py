@@ -8,6 +8,7 @@ from pathlib import Path
 
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
+    JOIN_FILE_NAME,
     MEMBERS_FILE_NAME,
     format_founders,
     format_members,
@@ -31,7 +32,7 @@ from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.relay_founders import sign_founders
 from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.joining.admission import describe_founding
-from burstmesh.peer.joining.client import awaits_founders, fetch_founders
+from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.token_markers import is_suspended
 
@@ -43,7 +44,7 @@ logger = logging.getLogger(__name__)
 
 
 def is_founding(directory: Path) -> bool:
-    return awaits_founders(directory) or accepts_founders(directory)
+    return (directory / JOIN_FILE_NAME).exists() or accepts_founders(directory)
 
 
 async def complete_founding(directory: Path) -> bool:
@@ -60,9 +61,10 @@ async def complete_founding(directory: Path) -> bool:
         if wait != status:
             logger.info("%s", status := wait)
 
-    wait_for_founders = _wait_for_inviter if awaits_founders(directory) else _collect_founders
+    wait_for_founders = _collect_founders if accepts_founders(directory) else _wait_for_inviter
     async with serve_status(directory, lambda: status):
         await wait_for_founders(directory, report_wait)
+    adopt_copied_founders(directory)
     return True
 
 

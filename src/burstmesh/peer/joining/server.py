@@ -30,8 +30,12 @@ logger = logging.getLogger(__name__)
 
 
 class GuestServer:
-    def __init__(self, directory: Path, network: MemberNetwork) -> None:
-        self._directory = directory
+    def __init__(
+        self, directory: Path, network: MemberNetwork, redeems_tokens: bool = True
+    ) -> None:
+        """Without `redeems_tokens`, the holder of an unused token finds the inviter unreachable."""
+        self._directory, self._redeems_tokens = directory, redeems_tokens
+        self._ignored_certificates: set[str] = set()
         self._relay_server, self._relays = network.relay_server, network.relays
         self._sessions: dict[asyncio.Task[None], str] = {}
         self._logged_error = ""
@@ -55,6 +59,9 @@ class GuestServer:
             self._marked_invitations.intersection_update(invitations)
             self._marked_invitations.update(item for item in invitations if not is_suspended(item))
             certificates = tuple(invitation.guest_certificate for invitation in invitations)
+            if not self._redeems_tokens:
+                unused = (item for item in invitations if not item.redemption)
+                self._ignored_certificates = {item.guest_certificate for item in unused}
             for task, certificate in self._sessions.items():
                 if certificate not in certificates:
                     task.cancel()
@@ -66,6 +73,8 @@ class GuestServer:
             self._logged_error = str(error)
 
     def _start_session(self, certificate: str, connection: TlsConnection) -> bool:
+        if certificate in self._ignored_certificates:
+            return False
         if Counter(self._sessions.values())[certificate] >= MAX_SESSIONS_PER_GUEST:
             return False
         task = start_task(self._serve_guest(certificate, connection))
@@ -108,6 +117,9 @@ class GuestServer:
                     while data := await asyncio.to_thread(stream.read, PIECE_BYTES):
                         await send_reply(FilePiece(data))
                 await send_reply(FilePiece(b""))
+            if paths:  # Until the guest closes, a relay may hold the end of the last file.
+                async with asyncio.timeout(REPLY_PROTOCOL.timeout_s):
+                    await connection.receive_message(REQUEST_PROTOCOL)
 
 
 @contextlib.contextmanager
