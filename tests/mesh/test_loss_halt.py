@@ -4,7 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from burstmesh.mesh.loss_halt import CATCH_UP_TIMEOUT_S, MEMBER_TIMEOUT_S, LossHalt
+from burstmesh.mesh.divergence import CATCH_UP_TIMEOUT_S
+from burstmesh.mesh.loss_halt import MEMBER_TIMEOUT_S, LossHalt
 from burstmesh.mesh.messages import FetchReport, Heartbeat
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.training.loss_guard import LossDivergence

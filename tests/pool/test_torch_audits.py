@@ -20,7 +20,7 @@ def create_term(values):
     )
 
 
-def do_results_agree(original, repetition):
+def create_audit(original, repetition):
     assignment = Assignment(1, range(1), None, (1 << len(original)) - 1, 1)
     audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
     audit.terms.columns[table := TermTable([None])] = 0
@@ -28,7 +28,11 @@ def do_results_agree(original, repetition):
         table.add_row(gradient_index, decode_terms(encode_term(0, *create_term(first))))
         audit.add_repeated_term(1, None, gradient_index, create_term(second))
     audit.original.is_complete = True
-    return audit.find_verdict() is not None
+    return audit
+
+
+def do_results_agree(original, repetition):
+    return create_audit(original, repetition).find_verdict() is not None
 
 
 @pytest.mark.parametrize("gradient_index", range(3))
@@ -45,3 +49,17 @@ def test_rounding_is_no_mismatch():
 
 def test_a_chunk_that_holds_only_rounding_noise_is_no_mismatch():
     assert do_results_agree(CHUNKS * [[1], [1], [2.0**-8]], CHUNKS * [[1], [1], [-(2.0**-8)]])
+
+
+@pytest.mark.parametrize(("scale", "has_mismatch"), [(2.0**-8, False), (1, True)])
+def test_only_a_chunk_that_the_verdict_counts_begins_a_dispute(scale, has_mismatch):
+    audit = create_audit(CHUNKS * [[1], [1], [scale]], CHUNKS * [[1], [1], [-scale]])
+    assert audit.is_disputed == has_mismatch
+
+
+@pytest.mark.xfail(strict=True, reason="audits cannot tell this from a fault in a small chunk")
+def test_another_cpu_types_rounding_of_trained_weights_is_no_mismatch():
+    """AVX2 and AVX-512 have differed by 0.4 in a chunk with 2^-9 of the largest norm."""
+    original = CHUNKS * [[1], [1], [0.5]]
+    noise = np.random.default_rng(1).normal(0, [[0.01], [0.01], [0.4]], CHUNKS.shape)
+    assert do_results_agree(original, original * (1 + noise))

@@ -21,6 +21,14 @@ def find_halting_step(tmp_path, losses, amendments=None):
     return next((s for s in range(len(losses) + 1) if guard.find_divergence(run, s)), None)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_the_noise_of_steps_with_one_target_is_no_rise_and_hides_no_divergence(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    losses = list(generator.gamma(2, 1.5, 4800) * (generator.random(4800) < 0.63))
+    assert find_halting_step(tmp_path, losses) is None
+    assert find_halting_step(tmp_path, losses[:480] + [UNIFORM_LOSS + 1.1] * 200) == 576
+
+
 def test_steps_without_a_target_are_no_baseline(tmp_path):
     assert find_halting_step(tmp_path, [2.0] * 32 + [0.0] * 32 + [2.0] * 200) is None
 

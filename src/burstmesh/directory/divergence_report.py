@@ -23,6 +23,7 @@ LEARNING_RATE_DIVISOR = 4
 def find_healthy_step(run: RunConfig, steps: Sequence[StepSummary]) -> int:
     """Return the last step at which the loss and its running median are near the lowest median."""
     healthy_step, lowest_median = 0, float("inf")
+    steps = [summary for summary in steps if summary.loss]  # 0: the step has no target.
     for index, summary in enumerate(steps):
         window = steps[max(0, index + 1 - MEDIAN_STEP_COUNT) : index + 1]
         median = statistics.median(entry.loss for entry in window)

@@ -28,6 +28,8 @@ from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 
 READ_RETRY_DELAY_S = 2.0
+CORPUS_OUTAGE_TIMEOUT_S = 10.0
+"""After an outage of this length, a divergence needs no confirmation by this lab."""
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +56,7 @@ class Contribution:
         self.on_progress: Callable[[], None] = lambda: None
         """Called when an assignment is computed or abandoned."""
         self.corpus_error: str | None = None
+        self._corpus_failed_at = 0.0
         self._failed_key: tuple[int, ShardRange] | None = None
         self._runtime = runtime
         self._name = neighbors.name
@@ -88,6 +91,12 @@ class Contribution:
     @property
     def is_computing(self) -> bool:
         return any(work.is_computing for work in self.open_steps)
+
+    @property
+    def can_compute(self) -> bool:
+        """False while the lab lacks the files or the memory, whatever workers it has."""
+        outage_s = self._runtime.get_time() - self._corpus_failed_at if self.corpus_error else 0.0
+        return outage_s < CORPUS_OUTAGE_TIMEOUT_S and not self._pool.get_capacity().has_plan_error
 
     @property
     def computed(self) -> list[ShardRange]:
@@ -277,6 +286,7 @@ class Contribution:
                 raise error
             if not self.corpus_error:
                 logger.warning("taking no shards until the corpus can be read: %s", error)
+                self._corpus_failed_at = self._runtime.get_time()
             self.corpus_error, self._failed_key = str(error), key
             self._runtime.call_later(READ_RETRY_DELAY_S, retry_read)
 

@@ -30,6 +30,7 @@ class DoubtTracker:
         for step in self._driver.steps:
             if step.has_own_sums:
                 self._driver.retract_step(step, "this peer restores its state after a fault")
+        self._driver.repeat_failed_shards()
         self._context.replica.report_fault(description)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:

@@ -33,6 +33,7 @@ class FaultMonitor:
         self.loss_halt.judge_step(run, self._replica.head.step)
 
     def handle_report(self, sender: str, report: FaultReport, previous: FaultReport | None) -> None:
+        self.divergence.withdraw_failures(report.withdrawn_failures)
         self.divergence.add_failures(report.failures)
         self.member_kept_steps[sender] = report.kept_steps
         if previous and report.fault_count > previous.fault_count:
@@ -55,6 +56,7 @@ class FaultMonitor:
     def build_report(self) -> FaultReport:
         return FaultReport(
             failures=self.divergence.failures,
+            withdrawn_failures=self.divergence.withdrawn_failures,
             divergence_verdict=self.divergence.verdict,
             kept_steps=self._list_kept_steps(),
             fault_count=self._replica.fault_count,

@@ -11,15 +11,13 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec.structs import replace
 
 from burstmesh.config.run import Amendments, RunConfig
-from burstmesh.mesh.divergence import HALT_DELAY_S
+from burstmesh.mesh.divergence import HALT_DELAY_S, CatchUpTracker
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.runtime import Runtime
 from burstmesh.storage.log import RecordLog
 from burstmesh.training.loss_guard import LossDivergence, LossGuard
 
 MEMBER_TIMEOUT_S = 20.0
-CATCH_UP_TIMEOUT_S = 300.0
-"""A reachable member that lags is awaited until it has made no progress for this long."""
 
 
 class LossHalt:
@@ -30,8 +28,7 @@ class LossHalt:
         self._guard = LossGuard(log.read_record)
         self._halt = halt
         self._deadline = math.inf
-        self._progress: dict[str, tuple[tuple[int, int], float]] = {}
-        """Each lagging member's highest (committed step, fetched items), and when that grew."""
+        self._catch_up = CatchUpTracker(runtime)
 
     def judge_step(self, run: RunConfig, committed_step: int) -> None:
         self.verdict, self._deadline = self._guard.find_divergence(run, committed_step), math.inf
@@ -48,7 +45,7 @@ class LossHalt:
             return
         approved_runs = (replace(run, amendments=amendments) for amendments in approved_lists)
         is_lifted = any(not self._guard.find_divergence(r, verdict.step) for r in approved_runs)
-        is_awaited = self._is_member_catching_up(peers, verdict.step)
+        is_awaited = self._catch_up.is_member_catching_up(peers, verdict.step)
         if is_lifted or is_awaited or max(member_steps, default=0) > verdict.step:
             self._deadline = math.inf
             return
@@ -59,13 +56,3 @@ class LossHalt:
         self._deadline = min(self._deadline, now + delay_s)
         if now >= self._deadline:
             self._halt(str(verdict))
-
-    def _is_member_catching_up(self, peers: Mapping[str, Heartbeat], step: int) -> bool:
-        now, is_catching_up = self._runtime.get_time(), False
-        for name, heartbeat in peers.items():
-            if heartbeat.committed_step < step <= heartbeat.last_step:
-                progress = heartbeat.committed_step, heartbeat.fetch.fetched_item_count
-                if name not in self._progress or self._progress[name][0] < progress:
-                    self._progress[name] = progress, now
-                is_catching_up |= now - self._progress[name][1] < CATCH_UP_TIMEOUT_S
-        return is_catching_up

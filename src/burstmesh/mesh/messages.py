@@ -134,6 +134,8 @@ class Failure(msgspec.Struct, frozen=True, array_like=True):
     step_id: StepId
     shards: ShardRange
     message: str
+    failure_id: int = 0
+    """Differs between two failures on the same shards, since a withdrawal is final."""
 
 
 CheckKind: TypeAlias = Literal["canary", "weights"]
@@ -259,7 +261,7 @@ class PoolReport(_Report, frozen=True):
     """The assignments of `working_step` that the pool has completed."""
     capacity: Capacity = Capacity()
     is_vote_only: bool = False
-    """The lab is configured to have no workers."""
+    """The lab is configured to have no workers, or lacks the memory or the files to compute."""
     worker_memory_bytes: int = 0
     """The cap of each of the pool's workers. It only serves the accounting."""
     usage: PoolUsage = PoolUsage()
@@ -293,6 +295,8 @@ class StepReport(_Report, frozen=True):
 class FaultReport(_Report, frozen=True):
     failures: tuple[Failure, ...] = ()
     """Those of any lab, in steps that are not committed."""
+    withdrawn_failures: tuple[Failure, ...] = ()
+    """Those that their lab no longer reports. Every peer relays them, like `failures`."""
     divergence_verdict: tuple[Failure, ...] = ()
     """The failures by which some member has found that the run has diverged."""
     kept_steps: tuple[int, ...] = ()

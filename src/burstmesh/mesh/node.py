@@ -267,6 +267,7 @@ class MeshNode:
         self.manifests.handle_tick()
         self.links.dialer.handle_tick()
         self.leadership.sample_load()
+        self.driver.withdraw_stale_failures()
         self.faults.check_divergence(self.driver.run, self.get_peers(), self.driver.accepted_step)
         self.members.handle_tick()
         self.consensus.retransmit()
@@ -358,7 +359,7 @@ class MeshNode:
         return replace(
             self.driver.overlap.build_report(),
             capacity=replace(capacity, worker_count=0) if is_withheld else capacity,
-            is_vote_only=self.is_vote_only,
+            is_vote_only=self.is_vote_only or not self.contribution.can_compute,
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
         )

@@ -1,8 +1,11 @@
 """Takes the open steps from their weights, through plans and the all-reduce, to their commit."""
 
+import itertools
 import logging
 from collections.abc import Callable, Collection
 from functools import partial
+
+from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.errors import ProtocolError
@@ -15,7 +18,7 @@ from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.member_tracker import MemberTracker
-from burstmesh.mesh.messages import FinishedChunk, Heartbeat, Plan, PoolSum
+from burstmesh.mesh.messages import Failure, FinishedChunk, Heartbeat, Plan, PoolSum
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.delivery import is_assignment_finished
@@ -55,6 +58,7 @@ class StepDriver:
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
         self._accused_names = ""
+        self._failure_ids = itertools.count(context.settings.nonce)
         self._may_lack_retractions = not context.consensus.state.is_recovered
         """The disk may be an old one, which lacks a retraction that no member has heard."""
         self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce", thread_count=4)
@@ -221,8 +225,33 @@ class StepDriver:
         step = self.steps.find_step(step_id.step)
         if step and self.contribution.is_streamed(step_id, shards):
             self.retract_step(step, "this pool has failed after its first sums")
+        self.withdraw_stale_failures()
         failures = self.contribution.handle_pool_failure(step_id, shards, message)
-        self._faults.divergence.add_failures(failures)
+        self._faults.divergence.add_failures(
+            replace(failure, failure_id=next(self._failure_ids)) for failure in failures
+        )
+
+    def withdraw_stale_failures(self) -> None:
+        """A failure lasts exactly as long as this lab declines to compute its shards again."""
+
+        def is_stale(failure: Failure) -> bool:
+            step = self.steps.find_step(failure.step_id.step)
+            results = step.own_results.get(failure.step_id) if step else None
+            return not results or (failure.shards, False) not in results.abandoned
+
+        divergence, name = self._faults.divergence, self._neighbors.name
+        own = (failure for failure in divergence.failures if failure.name == name)
+        divergence.withdraw_failures(list(filter(is_stale, own)))
+
+    def repeat_failed_shards(self) -> None:
+        """Call this when a machine is in doubt, since its workers may have agreed on a failure."""
+        failed = [r for step in self.steps for r in step.own_results.values() if r.abandoned]
+        for results in failed:
+            results.abandoned.clear()
+        if failed:
+            self.withdraw_stale_failures()
+            self._runtime.call_later(0, self.contribution.follow_plans)
+            self._runtime.call_later(0, self.decide_step)
 
     def adopt_plan(self, plan: Plan) -> None:
         known = self.steps.get_plans().get(plan.step)

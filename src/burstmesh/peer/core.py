@@ -82,6 +82,7 @@ class PeerCore:
 
     def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
         self.node.driver.retract_sums(host_names, delivered_steps)
+        self.node.driver.repeat_failed_shards()
 
     def handle_pool_fault(self, description: str) -> None:
         self.node.doubts.handle_pool_fault(description)

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from burstmesh.config.pool import PoolConfig
@@ -202,8 +203,9 @@ class Pool:
 
     def get_capacity(self) -> PoolCapacity:
         """The mesh asks many times between two reconciliations."""
-        self._capacity = self._capacity or estimate_capacity(
-            self._services, self.steps, self.reconciler
+        self._capacity = self._capacity or replace(
+            estimate_capacity(self._services, self.steps, self.reconciler),
+            has_plan_error=self.context.plan_error is not None,
         )
         return self._capacity
 
@@ -275,6 +277,7 @@ class Pool:
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()
         self._audits.drop_sample()
+        self._verifier.replace_process()
         self._listener.handle_pool_fault(description)
 
     def _register_worker(
@@ -347,7 +350,7 @@ class Pool:
         except InputError as error:
             context.plan_error = str(error)
             manager.launches.show_error("this lab only votes", context.plan_error)
-        manager.launches.last_error = context.plan_error
+        manager.launches.last_error, self._capacity = context.plan_error, None
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)

@@ -31,6 +31,8 @@ class PoolCapacity(msgspec.Struct, frozen=True):
     """The steps whose weights and assignments the pool can hold at once."""
     has_weights: bool = False
     """Most memory domains have held all chunks of some weights, so they need only deltas."""
+    has_plan_error: bool = False
+    """The model of the open steps exceeds a memory limit, so the pool refuses every worker."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,12 +2,14 @@
 
 The verdict is a pure function of the committed records and the amendments, so every peer stops at
 the same step. It uses the median loss of each block of BLOCK_STEPS steps, which no single batch
-moves, and it is made only at the end of a block.
+moves, and it is made only at the end of a block. With few targets in a step, even those medians
+are noisy, so the default limit is at least NOISE_FACTOR of their standard errors.
 """
 
 import math
 import statistics
 from collections.abc import Callable
+from itertools import pairwise
 from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
@@ -18,6 +20,14 @@ HIGH_BLOCK_COUNT = 6
 """The default checkpoints reach back at least one block further."""
 BASELINE_BLOCK_COUNT = 256
 DEFAULT_MAX_LOSS_INCREASE = 1.0
+NOISE_FACTOR = 4.0
+"""The lowest of BASELINE_BLOCK_COUNT medians is about three standard errors below their mean."""
+
+
+class _Block(NamedTuple):
+    median: float
+    standard_error: float
+    """Of the median. It is estimated from successive differences, which a trend hardly changes."""
 
 
 class LossDivergence(NamedTuple):
@@ -39,7 +49,7 @@ class LossDivergence(NamedTuple):
 class LossGuard:
     def __init__(self, read_record: Callable[[int], StepRecord | None]) -> None:
         self._read_record = read_record
-        self._medians: dict[int, float] = {}
+        self._blocks: dict[int, _Block] = {}
         """By block, for those that lacked no record. A lost record may be repaired later."""
 
     def find_divergence(self, run: RunConfig, step: int) -> LossDivergence | None:
@@ -54,27 +64,38 @@ class LossGuard:
         mixture_step = next((a.from_step for a in amendments if a.data or a.model), 1)
         first_block = math.ceil((mixture_step - 1) / BLOCK_STEPS)
         first_block = max(first_block, first_high_block - BASELINE_BLOCK_COUNT)
-        baseline_losses = self._list_medians(range(first_block, first_high_block))
+        baseline_blocks = self._list_blocks(range(first_block, first_high_block))
         # No mixture explains a loss above both a uniform guess's and the initial weights'.
         first_record = self._read_record(1)
         initial_loss = first_record.loss if first_record else 0.0
         untrained_loss = max(math.log(run.model.vocab_size), initial_loss)
-        baseline_loss = min([untrained_loss, *baseline_losses])
-        lowest_loss = min(self._list_medians(range(first_high_block, block_count)), default=0.0)
-        if lowest_loss - baseline_loss <= next(limits, DEFAULT_MAX_LOSS_INCREASE):
+        baseline_loss = min([untrained_loss, *(block.median for block in baseline_blocks)])
+        high_blocks = self._list_blocks(range(first_high_block, block_count))
+        lowest_loss = min((block.median for block in high_blocks), default=0.0)
+        error = statistics.median([block.standard_error for block in baseline_blocks] or [0.0])
+        noise = min(
+            NOISE_FACTOR * error, untrained_loss + DEFAULT_MAX_LOSS_INCREASE - baseline_loss
+        )
+        if lowest_loss - baseline_loss <= next(limits, max(DEFAULT_MAX_LOSS_INCREASE, noise)):
             return None
         return LossDivergence(step, lowest_loss, baseline_loss)
 
-    def _list_medians(self, blocks: range) -> list[float]:
-        return [median for median in map(self._read_median, blocks) if median is not None]
+    def _list_blocks(self, indices: range) -> list[_Block]:
+        return list(filter(None, map(self._read_block, indices)))
 
-    def _read_median(self, block: int) -> float | None:
-        if block in self._medians:
-            return self._medians[block]
-        steps = range(block * BLOCK_STEPS + 1, (block + 1) * BLOCK_STEPS + 1)
+    def _read_block(self, index: int) -> _Block | None:
+        if index in self._blocks:
+            return self._blocks[index]
+        steps = range(index * BLOCK_STEPS + 1, (index + 1) * BLOCK_STEPS + 1)
         records = list(filter(None, map(self._read_record, steps)))
         losses = [record.loss for record in records if record.loss]  # 0: the step has no target.
-        if len(records) < BLOCK_STEPS or not losses:
-            return statistics.median(losses) if losses else None
-        self._medians.pop(block - BASELINE_BLOCK_COUNT - HIGH_BLOCK_COUNT - 1, None)
-        return self._medians.setdefault(block, statistics.median(losses))
+        if not losses:
+            return None
+        # For normal noise, the median difference is 0.95 standard deviations, and the median's
+        # standard error is 1.25 times the mean's.
+        difference = statistics.median([abs(a - b) for a, b in pairwise(losses)] or [0.0])
+        block = _Block(statistics.median(losses), 1.3 * difference / math.sqrt(len(losses)))
+        if len(records) == BLOCK_STEPS:
+            self._blocks.pop(index - BASELINE_BLOCK_COUNT - HIGH_BLOCK_COUNT - 1, None)
+            self._blocks[index] = block
+        return block

@@ -73,7 +73,7 @@ class StepRepair:
             if not is_assignment_finished(assignment, plan.step, peers[assignment.name])
         }
         late = self._list_late(valid, remaining_s)
-        busy_names = {a.name for a in remaining_s} | {f.name for f in failures}
+        busy_names = {a.name for a in remaining_s}
         if math.inf not in remaining_s.values():
             busy_names |= _find_busy_labs(later_plans, peers)
         # What a lab has just needed counts in full, since all labs may be slow in this step.
@@ -88,7 +88,8 @@ class StepRepair:
             busy_s = {
                 n: estimate_compute_s(idle, [a for a in repeats if a.name == n]) for n in idle
             }
-            repeats += reallocate_shards(idle, assignment.shards, busy_s)
+            if candidates := _omit_failed_labs(idle, assignment.shards, failures):
+                repeats += reallocate_shards(candidates, assignment.shards, busy_s)
         uplinks = (peers[a.name].speed.uplink.bytes_per_s or math.inf for a in repeats)
         upload_s = self._sum_bytes / min(uplinks, default=math.inf)
         repeat_s = max(estimate_compute_s(idle, repeats), upload_s) + REPEAT_LATENCY_S
@@ -122,8 +123,7 @@ class StepRepair:
             valid = [a for a in assignments if not _has_failed(a, failures)]
             if _is_covered((0, self._shard_count), valid) or _is_covered(lost.shards, valid):
                 continue
-            excluded = {f.name for f in failures if is_overlapping(f.shards, lost.shards)}
-            candidates = {name: lab for name, lab in labs.items() if name not in excluded}
+            candidates = _omit_failed_labs(labs, lost.shards, failures)
             if not candidates and lost not in assignments:
                 candidates = dict(labs)  # The plan must keep covering the step.
             if candidates:
@@ -203,6 +203,11 @@ def _estimate_remaining(heartbeat: Heartbeat, due_s: float) -> float:
 
 def _has_failed(assignment: ShardAssignment, failures: Sequence[Failure]) -> bool:
     return any((f.name, f.shards) == (assignment.name, assignment.shards) for f in failures)
+
+
+def _omit_failed_labs(labs: Labs, shards: ShardRange, failures: Sequence[Failure]) -> Labs:
+    names = {failure.name for failure in failures if is_overlapping(failure.shards, shards)}
+    return {name: lab for name, lab in labs.items() if name not in names}
 
 
 def _is_covered(shards: ShardRange, assignments: Sequence[ShardAssignment]) -> bool:

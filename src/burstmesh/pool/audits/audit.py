@@ -37,6 +37,11 @@ class Verdict(NamedTuple):
     def is_unanimous(self) -> bool:
         return not (self.losers or self.incomplete_losers)
 
+    @property
+    def has_worker(self) -> bool:
+        """Whether a winner is a repetition on a worker of the pool."""
+        return any(winner.worker for winner in self.winners)
+
 
 @dataclass(eq=False)
 class Audit:
@@ -69,6 +74,10 @@ class Audit:
     is_outlier: bool = False
     is_overdue: bool = False
     """The totals wait for it, since its machine's turn has passed without a confirmed sample."""
+    awaits_host: bool = False
+    """The original is of the peer's machine, and the other hosts may not compute its step yet."""
+    is_deferred: bool = False
+    """The verifier has not refuted such an original. A hold would keep the older step open."""
     reason: str | None = None
     """Why the totals wait for it, although nothing points at its own result."""
     task: Task | None = None
@@ -86,6 +95,12 @@ class Audit:
     @property
     def is_disputed(self) -> bool:
         return not self.is_decided and (self.has_mismatch or self.original.failure is not None)
+
+    @property
+    def is_doubted(self) -> bool:
+        """Whether there is evidence against a result, for which the pool holds its sums."""
+        has_evidence = self.is_disputed or (self.is_outlier and not self.is_decided)
+        return has_evidence and not self.is_deferred
 
     @property
     def needs_repetition(self) -> bool:
@@ -162,14 +177,21 @@ class Audit:
         return self.terms.get_lineage(min(indices)) if indices else tuple(self.workers)
 
     def compare_chunk(self, gradient_index: int) -> None:
-        terms = [
-            r.terms[gradient_index] for r in self.repetitions.values() if gradient_index in r.terms
-        ]
-        if terms and (original := self.original.terms.get(gradient_index)):
-            if all(self._do_terms_agree(original, term) for term in terms):
+        """A chunk that is negligible beside the present ones stays so in the complete results."""
+        results = [r for r in self.repetitions.values() if gradient_index in r.terms]
+        if results and (original := self.original.terms.get(gradient_index)):
+            if all(
+                self._do_terms_agree(original, result.terms[gradient_index])
+                or not (self.is_exact or self._is_difference_significant(result, gradient_index))
+                for result in results
+            ):
                 self.confirmed |= 1 << gradient_index
             else:
                 self.has_mismatch = True
+
+    def _is_difference_significant(self, result: Result, gradient_index: int) -> bool:
+        pairs = _pair_terms(self.original, result)
+        return not _is_negligible(gradient_index, *pairs[gradient_index], _get_noise_norm(pairs))
 
     def _do_terms_agree(self, first: Term, second: Term) -> bool:
         if first.checksum == second.checksum:
@@ -182,14 +204,24 @@ class Audit:
         return not self._list_differences(first, second)
 
     def _list_differences(self, first: Result, second: Result) -> list[int]:
-        pairs = {p: (term, second.terms[p]) for p, term in first.terms.items() if p in second.terms}
-        # Chunk 0 holds the losses, whose norm has another unit.
-        largest_norm = max((min(a.norm, b.norm) for p, (a, b) in pairs.items() if p), default=0.0)
-        noise_norm = 0.0 if self.is_exact else _NEGLIGIBLE_NORM_RATIO * largest_norm
+        pairs = _pair_terms(first, second)
+        noise_norm = 0.0 if self.is_exact else _get_noise_norm(pairs)
         return [
-            gradient_index
-            for gradient_index, (a, b) in pairs.items()
-            if not (
-                self._do_terms_agree(a, b) or (gradient_index and max(a.norm, b.norm) < noise_norm)
-            )
+            index
+            for index, (a, b) in pairs.items()
+            if not (self._do_terms_agree(a, b) or _is_negligible(index, a, b, noise_norm))
         ]
+
+
+def _pair_terms(first: Result, second: Result) -> dict[int, tuple[Term, Term]]:
+    return {i: (term, second.terms[i]) for i, term in first.terms.items() if i in second.terms}
+
+
+def _get_noise_norm(pairs: Mapping[int, tuple[Term, Term]]) -> float:
+    """Chunk 0 holds the losses, whose norm has another unit."""
+    norms = (min(a.norm, b.norm) for index, (a, b) in pairs.items() if index)
+    return _NEGLIGIBLE_NORM_RATIO * max(norms, default=0.0)
+
+
+def _is_negligible(gradient_index: int, first: Term, second: Term, noise_norm: float) -> bool:
+    return gradient_index > 0 and max(first.norm, second.norm) < noise_norm

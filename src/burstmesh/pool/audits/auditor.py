@@ -8,6 +8,7 @@ or `audit_fraction = 1`.
 The verifier can compute every repetition, so no audit depends on a second host. A worker of the
 pool is tried first if the peer's machine has given one of the results, or if one verifier could
 not keep up. Two results of the peer's machine are one vote against another host: see `TieBreaker`.
+In a later open step, a result of the peer's machine waits until another host may repeat it.
 """
 
 import logging
@@ -148,10 +149,7 @@ class Auditor:
 
     def has_doubt(self) -> bool:
         """Return whether there is evidence against a result that no verdict has decided."""
-        return any(
-            audit.is_disputed or (audit.is_outlier and not audit.is_decided)
-            for audit in self._iterate_audits()
-        )
+        return any(audit.is_doubted for audit in self._iterate_audits())
 
     def get_deliverable(self, assignment: Assignment) -> int:
         """Return the bit mask of the totals that need no audit, or that one has confirmed."""
@@ -162,7 +160,8 @@ class Auditor:
         )
         for audit in self._open[assignment].audits.values() if gradient_indices else ():
             if self._find_reason(audit):
-                gradient_indices &= audit.confirmed | ~audit.terms.chunks
+                confirmed = 0 if audit.awaits_host else audit.confirmed
+                gradient_indices &= confirmed | ~audit.terms.chunks
         return gradient_indices
 
     def record_delivery(self, assignment: Assignment, gradient_indices: int) -> None:
@@ -257,7 +256,9 @@ class Auditor:
             verdict = audit.find_verdict() if is_open else None
             if is_open and audit.has_mismatch and not (verdict and verdict.is_unanimous):
                 self._log_mismatch(audit)
-            if verdict:
+            if verdict and verdict.is_unanimous and audit.awaits_host and not verdict.has_worker:
+                audit.repetitions, audit.confirmed, audit.is_deferred = {}, 0, True
+            elif verdict:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
         # A disputed sample stops the pool, and no worker could take over from a failing verifier.
@@ -381,12 +382,18 @@ class Auditor:
         parties, repetitions = audit.list_parties(), audit.list_complete()
         is_running = audit.task is not None and audit.task.role is not None
         eligible = None if is_running else next(eligibility.iterate_workers(parties), None)
-        if audit.assignment not in self._open or not (is_running or eligible):
-            return False, True
-        if len(audit.indices) > context.plan.max_shards:  # The task began under a larger plan.
+        manager, fits_plan = self._manager, len(audit.indices) <= context.plan.max_shards
+        is_possible = audit.assignment in self._open and fits_plan  # The plan may have shrunk.
+        is_absent = is_possible and not is_running and eligibility.are_all_absent(parties)
+        audit.awaits_host = is_absent and any(map(manager.is_on_peer_machine, audit.workers))
+        has_failed = self._verifier.last_error is not None
+        audit.is_deferred = audit.awaits_host and (audit.is_deferred or has_failed)
+        if is_absent:
+            audit.deadline = None
+            return False, audit.is_doubted or not audit.awaits_host
+        if not (is_possible and (is_running or eligible)):
             return False, True
         is_routine = not (repetitions or self._shared.ties.can_decide(audit))
-        manager = self._manager
         has_remote = not (eligible and manager.is_on_peer_machine(eligible))
         prefers_worker = (
             any(map(manager.is_on_peer_machine if has_remote else manager.is_peer_host, parties))
@@ -474,9 +481,9 @@ class Auditor:
         (winner, _), step, manager = verdict.winners, audit.step_id.step, self._manager
         if self._shared.ties.is_tie(audit, verdict):
             audit.assignment.is_rejected = True
-            is_open = audit.assignment in self._open
-            eligibility = self._scheduler.create_eligibility()
-            voters = [] if is_open else list(eligibility.iterate_workers(audit.list_parties()))
+            eligibility, parties = self._scheduler.create_eligibility(), audit.list_parties()
+            are_absent = audit.assignment not in self._open or eligibility.are_all_absent(parties)
+            voters = list(eligibility.iterate_workers(parties)) if are_absent else []
             self._shared.ties.add_tie(audit, verdict, voters)
             return
         if winner.failure:

@@ -2,11 +2,12 @@
 
 The verifier and the workers on the peer's machine may share a fault, so their results are one
 vote. After a tie the host is suspect, and the peer's machine gets no task. The host loses once a
-third machine agrees with the peer's on a whole task, which may be of a later step.
+third machine agrees with the peer's on a whole task, which may be of a later step. If two hosts
+have contradicted the peer's machine, that agreement only shows the end of its own fault.
 """
 
 from collections.abc import Collection, Iterable
-from itertools import chain, permutations
+from itertools import chain, combinations, permutations
 
 from burstmesh.pool.audits.audit import Audit, Result, Verdict
 from burstmesh.pool.context import Worker
@@ -82,6 +83,8 @@ class TieBreaker:
 
     def _confirm_peer_machine(self, witnesses: Collection[Worker]) -> None:
         self._manager.ledger.confirm_peer_machine()
+        if not all(is_same_domain(*pair) for pair in combinations(self._certain_opponents, 2)):
+            self._deferred.clear()
         self._certain_opponents.clear()
         for key, (lineage, reason) in list(self._deferred.items()):
             if _are_independent(witnesses, lineage):

@@ -95,6 +95,10 @@ class Verifier:
     def replace_model(self) -> None:
         """End the process. The next one gets the context's model and its first plan."""
         self._plan = self._context.plan
+        self.replace_process()
+
+    def replace_process(self) -> None:
+        """End the process, so that a fault in its memory affects no further repetition."""
         self._end_process(None)
 
     def close(self) -> None:
@@ -165,6 +169,8 @@ class Verifier:
         self._context.record_event("verification", shards=list(job.audit.indices))
         self.last_error, self._backoff_s = None, 0.0
         self.set_audit(None)
+        if job.audit.do_results_differ(job.audit.original, job.audit.repetitions[job.role_id]):
+            self.replace_process()  # Its second result would repeat a fault of its own.
         self._on_result(job.audit)
 
     def _update_process(self) -> None:

@@ -10,7 +10,11 @@ from burstmesh.pool.workers import WorkerManager
 
 
 class Eligibility:
-    """Belongs to one pass over the audits, in which it examines each worker's health once."""
+    """Belongs to one pass over the audits, in which it examines each worker's health once.
+
+    It chooses among all workers, although `list_workers` returns only those that may compute the
+    step now. Otherwise a later open step would have less independent audits than the oldest one.
+    """
 
     def __init__(
         self, manager: WorkerManager, estimator: Estimator, list_workers: Callable[[], list[Worker]]
@@ -41,11 +45,22 @@ class Eligibility:
     def iterate_workers(self, avoided_workers: Collection[Worker]) -> Iterator[Worker]:
         return filter(self.create_filter(avoided_workers), self._healthy_workers)
 
+    def are_all_absent(self, avoided_workers: Collection[Worker]) -> bool:
+        """Return whether workers are eligible, but none may compute the step yet."""
+        if not self._absent_workers:
+            return False
+        workers = set(self.iterate_workers(avoided_workers))
+        return bool(workers) and workers <= self._absent_workers
+
+    @cached_property
+    def _absent_workers(self) -> set[Worker]:
+        return set(self._healthy_workers).difference(self._list_workers())
+
     @cached_property
     def _healthy_workers(self) -> dict[Worker, None]:
         estimator, is_suspect = self._estimator, self._manager.ledger.is_suspect
         return {
             w: None
-            for w in self._list_workers()
+            for w in self._manager.list_computing()
             if not (estimator.is_silent(w) or estimator.get_link_delay_s(w) or is_suspect(w))
         }
