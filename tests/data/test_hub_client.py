@@ -3,10 +3,15 @@
 import os
 import subprocess
 import sys
+import threading
+from unittest.mock import Mock
 
+import huggingface_hub.constants
 import pytest
 from aiohttp import web
 
+from burstmesh.config import pretrained
+from burstmesh.errors import InputError
 from tests.support.http_server import serve_directory
 
 SCRIPT = """
@@ -65,3 +70,23 @@ def test_model_requests_omit_netrc_and_have_a_bounded_timeout(tmp_path, login, e
         subprocess.run([sys.executable, "-c", SCRIPT], env=os.environ | environment, check=True)
     assert hub_credentials == {expected_credential}
     assert storage_credentials == {None}
+
+
+def test_silent_hub_times_out_unless_the_commit_has_a_saved_listing(tmp_path, monkeypatch):
+    has_ended, commit = threading.Event(), "a" * 40
+    request_listing = Mock(side_effect=lambda *_, **__: has_ended.wait(60) and [])
+    monkeypatch.setattr(huggingface_hub, "list_repo_files", request_listing)
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_OFFLINE", False)
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr(pretrained, "LISTING_TIMEOUT_S", 0.1, raising=False)
+    repository = tmp_path / "models--lab--model"
+    for name in (f"snapshots/{commit}/config.json", f"burstmesh-listings/{commit}.json"):
+        (repository / name).parent.mkdir(parents=True)
+        (repository / name).write_text('{"file_names": ["config.json", "other.bin"]}')
+    try:
+        assert pretrained.list_model_files(f"lab/model@{commit}") == {"config.json", "other.bin"}
+        request_listing.assert_not_called()
+        with pytest.raises(InputError, match=r"no reply within 0\.1 s"):
+            pretrained.list_model_files("lab/model")
+    finally:
+        has_ended.set()

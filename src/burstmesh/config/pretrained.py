@@ -3,7 +3,9 @@
 import json
 import os
 import re
+import threading
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
@@ -14,6 +16,7 @@ from burstmesh.config.locations import remove_url_credentials
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 
+LISTING_TIMEOUT_S = 60.0
 CONFIG_FILE_NAME = "config.json"
 ExportDtype = Literal["float32", "bfloat16"]
 WEIGHTS_FILE_NAME = "model.safetensors"
@@ -67,13 +70,41 @@ def list_model_files(source: str, needed_names: Sequence[str] = _SETTINGS_FILE_N
     """
     if is_local_source(source):
         return _list_directory(Path(source))
-    from huggingface_hub import constants, list_repo_files
+    from huggingface_hub import constants
 
     if constants.HF_HUB_OFFLINE:
         return _list_cached_files(source, needed_names)
-    name, _, revision = source.partition("@")
+    if _names_commit(source):  # Its files never change.
+        with suppress(InputError):
+            if names := _read_saved_listing(_find_snapshot(_inspect_cache(source))):
+                return names
     with _use_hub_client(source, "list of files"):
-        return set(list_repo_files(name, revision=revision or None))
+        return _request_listing(source)
+
+
+def _request_listing(source: str) -> set[str]:
+    """`list_repo_files` has no timeout, so it runs in a daemon thread."""
+    from huggingface_hub import list_repo_files
+
+    def send_request() -> None:
+        name, _, revision = source.partition("@")
+        try:
+            configure_hub_client()
+            listing.set_result(set(list_repo_files(name, revision=revision or None)))
+        except Exception as error:
+            listing.set_exception(error)
+
+    listing: Future[set[str]] = Future()
+    threading.Thread(target=send_request, name="hub-listing", daemon=True).start()
+    if not wait([listing], LISTING_TIMEOUT_S).done:
+        raise TimeoutError(f"no reply within {LISTING_TIMEOUT_S:g} s; set HF_HUB_OFFLINE=1")
+    return listing.result()
+
+
+def _read_saved_listing(snapshot: Path | None) -> set[str] | None:
+    if snapshot and (path := _get_listing_path(snapshot)).exists():
+        return set(read_model_json(str(path.parent.absolute()), path.name)["file_names"])
+    return None
 
 
 def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
@@ -132,8 +163,8 @@ def _list_cached_files(source: str, needed_names: Sequence[str]) -> set[str]:
     entries = _inspect_cache(source)
     unknown_names = [name for name in needed_names if entries[name] is None]
     if snapshot := _find_snapshot(entries):
-        if (path := _get_listing_path(snapshot)).exists():
-            return set(read_model_json(str(path.parent.absolute()), path.name)["file_names"])
+        if names := _read_saved_listing(snapshot):
+            return names
         if not unknown_names or any(isinstance(entries[name], str) for name in _UNREAD_FILE_NAMES):
             return _list_directory(snapshot)
     raise InputError(
