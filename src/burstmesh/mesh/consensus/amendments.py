@@ -13,10 +13,11 @@ ledger alone keeps it in force, so its approvals count also while their peers ar
 
 from collections import Counter
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import find_past_change, hash_amendments
+from burstmesh.config.amendments import find_past_change, get_settings_id, hash_amendments
 from burstmesh.config.approvals import AmendmentHistory, find_ending_list
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -26,11 +27,26 @@ from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.storage.log import RecordLog
 
+READOPTION_DELAY_S = 5.0
+"""The delay after a leader's second drop of a list in one step. Each further drop doubles it."""
+
+
+@dataclass
+class _Adoption:
+    """A leader's use of a list that changes the settings of the open `step`."""
+
+    step: int
+    drop_count: int = 0
+    approved_at: float | None = None
+    """The time since which a reachable majority has approved it without interruption."""
+    is_adopted: bool = False
+
 
 class AmendmentSelector:
     def __init__(
         self, log: RecordLog, replica: Replica, membership: Membership, ledger: ApprovalLedger
     ) -> None:
+        self._adoption = _Adoption(0)
         self._log = log
         self._replica = replica
         self._membership = membership
@@ -92,6 +108,8 @@ class AmendmentSelector:
             change = reachable[leader].approvals.expected_amendments
         else:
             change = self._find_next_list()
+            if leader and self._is_adoption_delayed(change):
+                change = None
         return replica.committed_amendments if change is None else change
 
     def list_possible_lists(self) -> list[Amendments]:
@@ -99,6 +117,30 @@ class AmendmentSelector:
         approvals = self._ledger.approvals.amendments.values()
         approved = (a.amendments for a in approvals if a.is_outstanding(self.history))
         return [self._replica.run.amendments, self._replica.committed_amendments, *approved]
+
+    def _is_adoption_delayed(self, change: Amendments | None) -> bool:
+        """Each adoption and drop discards the step's work, so a restarting approver could stall it.
+
+        The delay ends, since the step may be impossible without the list.
+        """
+        replica, now = self._replica, self._ledger.get_time()
+        step, committed = replica.step, replica.committed_amendments
+        if self._adoption.step != step:
+            self._adoption = _Adoption(step)
+        adoption = self._adoption
+        if change is None or get_settings_id(change, step) == get_settings_id(committed, step):
+            if adoption.is_adopted and self.is_extension_approved:  # No lab has withdrawn it.
+                adoption.drop_count += 1
+            adoption.approved_at, adoption.is_adopted = None, False
+            return False
+        if adoption.approved_at is None:
+            adoption.approved_at = now
+        is_first_step = self.history.step == self.history.fork_step
+        is_needed = is_first_step or self._ends_run(committed) or self._ends_run(change)
+        delay_s = READOPTION_DELAY_S * 2 ** (adoption.drop_count - 2)
+        is_due = adoption.drop_count < 2 or now - adoption.approved_at >= delay_s
+        adoption.is_adopted = is_needed or is_due
+        return not adoption.is_adopted
 
     def _find_approved_list(self, counts_unreachable: bool = False) -> Amendments | None:
         known = self._ledger.approvals.amendments

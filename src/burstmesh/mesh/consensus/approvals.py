@@ -38,7 +38,7 @@ class ApprovalLedger:
         self.approvals = ApprovalSet()
         self.sequences = self.saved_sequences = self.approvals.sequences
         self.on_heartbeat: Callable[[], None] = lambda: None
-        self._runtime = runtime
+        self.get_time = runtime.get_time
         self._membership = membership
         self._neighbors = neighbors
         self._disk = disk
@@ -64,7 +64,7 @@ class ApprovalLedger:
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         self.on_heartbeat()
-        known, now = heartbeat.approvals.sequences, self._runtime.get_time()
+        known, now = heartbeat.approvals.sequences, self.get_time()
         is_due = now - self._sent_at.get(sender, -math.inf) > RESEND_INTERVAL_S
         if is_due and not known.includes(self.sequences):
             self._sent_at[sender] = now
