@@ -130,7 +130,7 @@ def _restore_state(
 
     log, steps = store.log, store.snapshots.list_steps()
     can_fetch = has_other_members(log, member_count or 1)
-    _log_snapshot_records(store, can_fetch)
+    _log_snapshot_records(store, directory, can_fetch)
     if lost_steps := log.list_lost_steps():
         count, first_step = len(lost_steps), lost_steps[0]
         logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
@@ -210,10 +210,16 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
         log.repair_entries(entries, is_committed=False)
 
 
-def _log_snapshot_records(store: Store, can_fetch: bool) -> None:
+def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -> None:
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
+    if can_fetch and max(unlogged_steps, default=0) > log.head.step + 1:
+        vote = read_stored_vote_state(directory)
+        # If the log has lost nothing, a backup was restored beside those snapshots. Logging them
+        # would turn the steps before them into lost records, which perhaps no member has.
+        if vote.promised is not None and vote.committed_step <= log.head.step:
+            unlogged_steps = [step for step in unlogged_steps if step <= log.head.step + 1]
     if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [

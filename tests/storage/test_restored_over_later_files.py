@@ -1,0 +1,30 @@
+"""A member's backup is unpacked over its directory, which keeps the later snapshots."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from burstmesh.directory.startup import open_run
+from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.model.engines import get_layout
+from burstmesh.reference.trainer import run_reference
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.votes import VoteFile
+from tests.support.runs import create_run
+
+
+@pytest.mark.parametrize(("voted_step", "expected_step"), [(20, 20), (49, 48)])
+def test_later_snapshot_is_logged_only_if_the_log_has_lost_steps(
+    tmp_path, voted_step, expected_step
+):
+    run = create_run(tmp_path, steps=50, batch={"sequences": 1}, model={"layers": 1})
+    run_reference(run, directory := tmp_path / "peer", 1, 20)
+    shutil.copytree(directory, tmp_path / "backup")
+    run_reference(run, directory, 1)
+    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    vote = msgspec.msgpack.encode(VoteState(committed_step=voted_step))
+    VoteFile(DiskDirectory(directory / "data"), None).write(vote)
+    opened = open_run(run, get_layout(run), directory, member_count=3)
+    assert opened.restored.head.step == opened.store.log.head.step == expected_step
+    assert bool(opened.store.log.list_lost_steps()) == (voted_step > 20)
