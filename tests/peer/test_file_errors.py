@@ -65,3 +65,14 @@ def test_disk_queue_retries_read_after_estale():
     read_file.side_effect = None
     runtime.call_later.call_args.args[1]()
     on_done.assert_called_once()
+
+
+def test_disk_queue_ends_the_peer_after_a_permanent_estale():
+    runtime, reader = Mock(), RetryingReader("data", sleep=Mock())
+    runtime.submit.side_effect = lambda _, job, on_done: on_done(job())
+    read_file = Mock(side_effect=OSError(errno.ESTALE, "Stale file handle"))
+    DiskQueue(runtime, Mock()).submit(lambda: reader.retry_call("log", read_file))
+    for _ in range(59):
+        runtime.call_later.call_args.args[1]()
+    with pytest.raises(InputError, match="Stale file handle; start the peer again"):
+        runtime.call_later.call_args.args[1]()

@@ -2,8 +2,14 @@
 
 import pytest
 
+from burstmesh.mesh.replication import retention
 from burstmesh.testbed.simulator.peer import restore_state
-from tests.simulator.test_faulty_peers import flip_at_event, run_at_event, start_simulation
+from tests.simulator.test_faulty_peers import (
+    flip_at_event,
+    run_at_event,
+    start_simulation,
+    wait_for_step,
+)
 
 PERMANENT_STEP = 5
 
@@ -50,3 +56,18 @@ def test_permanent_step_is_stored_despite_a_fault(caplog, member_count, step_cou
     assert "No space left" in caplog.text or peer.node.replica.fault_count == 1
     store, _ = restore_state(simulation.scenario, peer.disk.copy_synced())
     assert store.is_snapshot_intact(PERMANENT_STEP)
+
+
+def test_permanent_checkpoint_is_read_again_after_the_scrub_interval(monkeypatch):
+    simulation = start_simulation(1, 30, 2, PERMANENT_STEP)
+    (peer,) = peers = list(simulation.peers.values())
+    wait_for_step(simulation, 14, peers)
+    store, read_steps = peer.node.retention._store, []
+    assert PERMANENT_STEP not in store.unverified_steps
+    is_intact = store.is_snapshot_intact
+    monkeypatch.setattr(store, "is_snapshot_intact", lambda s: read_steps.append(s) or is_intact(s))
+    wait_for_step(simulation, 20, peers)
+    assert PERMANENT_STEP not in read_steps
+    monkeypatch.setattr(retention, "SCRUB_INTERVAL_S", 0.001, raising=False)
+    wait_for_step(simulation, 28, peers)
+    assert PERMANENT_STEP in read_steps

@@ -63,6 +63,8 @@ class Store:
         )
         self.unverified_steps = set(self.snapshots.list_all_steps())
         """The snapshots that `scrub_checkpoints` reads once they are checkpoints."""
+        self.is_full_scrub_due = False
+        """Makes the next `scrub_checkpoints` read the verified checkpoints too."""
         self.corrupt_steps: dict[int, int] = {}
         """The snapshots that have failed a check, with `snapshots.finished_count` at the time."""
         self.corrupt_permanent_steps: set[int] = set()
@@ -237,6 +239,9 @@ class Store:
         An unreadable one may be intact, so it stays until the disk has stored a later snapshot.
         """
         snapshots = self.snapshots
+        if self.is_full_scrub_due:
+            self.unverified_steps.update(snapshots.list_all_steps())
+            self.is_full_scrub_due = False
         permanent_steps = snapshots.list_steps(PERMANENT_PREFIX)
         for step in sorted({*snapshots.list_steps(CHECKPOINT_PREFIX), *permanent_steps}):
             is_due = step < snapshot_step and step in self.unverified_steps

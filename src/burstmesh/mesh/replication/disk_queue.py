@@ -1,5 +1,6 @@
 """The ordered queue of a peer's durable writes."""
 
+import errno
 import logging
 from collections import deque
 from collections.abc import Callable
@@ -10,6 +11,8 @@ from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError, WriteError, is_retryable_error
 
 RETRY_DELAY_S = 1.0
+MAX_STALE_RETRY_COUNT = 60
+"""A descriptor that keeps giving ESTALE never works again, but a new process opens another."""
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +28,7 @@ class DiskQueue:
         self._free_space = free_space
         self._jobs: deque[tuple[Callable[[], None], Callable[[], None] | None]] = deque()
         self._is_running = False
+        self._stale_count = 0
 
     def submit(self, write: Callable[[], None], on_done: Callable[[], None] | None = None) -> None:
         self._jobs.append((write, on_done))
@@ -43,6 +47,10 @@ class DiskQueue:
 
     def _finish_batch(self, result: tuple[int, Exception | None]) -> None:
         done_count, error = result
+        is_stale = error and getattr(error.__cause__, "errno", None) == errno.ESTALE
+        self._stale_count = self._stale_count + 1 if is_stale and not done_count else 0
+        if self._stale_count > MAX_STALE_RETRY_COUNT:
+            raise InputError(f"{error}; start the peer again, so that it reopens its directory")
         if error and not self.error:
             logger.warning("not voting until the disk accepts writes: %s", error)
         elif self.error and not error:

@@ -22,6 +22,8 @@ from burstmesh.training.state import TrainingState
 
 FULL_DISK_RETRY_DELAY_S = 10.0
 """A snapshot for which nothing could be removed is repeated after this long, or one step later."""
+SCRUB_INTERVAL_S = 86_400.0
+"""The first pruning after this long reads all checkpoints again."""
 PIN_DURATION_S = 30.0
 OFFER_SUSPENSION_S = 10.0
 MAX_PINNED_INTERVALS = 4
@@ -64,6 +66,7 @@ class Retention:
         self.handle_member_change(max(store.log.member_changes, default=0))
         self._is_scrubbing = False
         self._is_scrub_requested = False
+        self._full_scrub_time = runtime.get_time()
         self._scrub_files()
 
     @property
@@ -301,6 +304,8 @@ class Retention:
         self._is_scrub_requested = self._is_scrubbing
         if not self._is_scrubbing:
             self._is_scrubbing = True
+            if (now := self._runtime.get_time()) - self._full_scrub_time >= SCRUB_INTERVAL_S:
+                self._full_scrub_time, self._store.is_full_scrub_due = now, True
             scrub = partial(read_files, min(self.snapshot_steps, default=0))
             self._runtime.submit("scrub", scrub, finish_scrub, finish_scrub)
 
