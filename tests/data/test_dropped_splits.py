@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.approvals import AmendmentApproval, ApprovalSet
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory import startup
 from burstmesh.errors import InputError, UnavailableError
@@ -71,7 +71,8 @@ def test_peer_that_may_lag_starts_without_files_that_a_later_step_drops(
     lists = dict.fromkeys(("log", "config", "approval"), ()) | {origin: pinned}
     approval = AmendmentApproval.from_lists(1, [()], lists["approval"])
     monkeypatch.setattr(startup, "read_committed_amendments", lambda path: (1, lists["log"]))
-    monkeypatch.setattr(startup, "load_amendment_approval", lambda path: approval)
+    ledger = ApprovalSet(amendments={"other/00000000": approval})
+    monkeypatch.setattr(startup, "load_all_approvals", lambda path: ledger)
     run = replace(run, amendments=lists["config"])
     (tmp_path / "corpus/train-0.bin").unlink()
     with pytest.raises(InputError, match=r"train-0\.bin"):

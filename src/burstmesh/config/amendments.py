@@ -1,6 +1,6 @@
 """Lists of amendments: their added streams, their comparison and their text."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -207,11 +207,14 @@ def find_past_change(committed: Amendments, proposed: Amendments, step: int) -> 
     return None
 
 
-def format_amendments(amendments: Amendments) -> str:
-    """Return [[amendments]] tables, to which a user can append more. Digests are omitted."""
+def format_amendments(amendments: Amendments, pinned: Collection[AddedStream] = ()) -> str:
+    """Return [[amendments]] tables, to which a user can append more. Only `pinned` have digests."""
+    amendments = map_added_streams(
+        amendments, lambda stream: stream if stream in pinned else stream._replace(digest=None)
+    )
     blocks = (
         "\n[[amendments]]\n" + "".join(_format_keys(msgspec.to_builtins(amendment)))
-        for amendment in remove_digests(amendments)
+        for amendment in amendments
     )
     return "".join(blocks)
 

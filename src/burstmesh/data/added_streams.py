@@ -56,6 +56,13 @@ class AddedStreams:
                 self.on_open(stream, self._streams[stream])
             return self._streams[stream]
 
+    def close_deleted_streams(self) -> None:
+        """Let `open_stream` fetch or build again each manifest that has been deleted."""
+        with self._lock:
+            for stream in list(self._streams):
+                if stream.digest and not self.manifests.select_present([stream.digest]):
+                    del self._streams[stream]
+
     def locate_stream(self, stream: AddedStream) -> AddedStream:
         """Return `stream` with this lab's files."""
         return stream._replace(files=self.get_locations().get(stream.name, stream.files))
@@ -72,7 +79,7 @@ class AddedStreams:
         with self._lock:
             if digest := self._read_scanned_digest(stream, key, has_revisions):
                 self._scanned_digests[key] = digest
-            if key not in self._scanned_digests:
+            if not (digest and self.manifests.select_present([digest])):
                 path = self._directory / f"partial-manifest-{key[:8].hex()}.bin"
                 build_manifest(self._run, path, [_get_split(stream)])
                 digest = Manifest(path).digest.hex()

@@ -83,7 +83,13 @@ class Corpus:
         `amendments` replaces those of the run config.
         """
         run = self._run if amendments is None else replace(self._run, amendments=amendments)
-        shards = list(map(int, shard_indices))
+        try:
+            return self._read_rows(run, step, list(map(int, shard_indices)))
+        except InputError:
+            self.added_streams.close_deleted_streams()  # For the caller's next attempt.
+            raise
+
+    def _read_rows(self, run: RunConfig, step: int, shards: list[int]) -> NDArray[np.int32]:
         rows = list(self._read_sequences(run, step, shards))
         settings = run.get_settings(step)
         groups = [_get_loss_group(settings, shard) for shard in shards]

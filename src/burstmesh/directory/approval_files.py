@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from burstmesh.config.approvals import (
     AmendmentApproval,
@@ -119,11 +119,10 @@ def add_stored_approvals(path: Path, approvals: ApprovalSet) -> None:
         if not saved.sequences.includes(approvals.sequences):
             raise
         logger.warning("the decision counts, but its second copy is not written: %s", error)
-    remove_legacy_files(path)
 
 
 def remove_legacy_files(peer_directory: Path) -> None:
-    """Call this once the result of `load_all_approvals` has been saved."""
+    """Call this once `load_all_approvals` is saved, and their release cannot resume any more."""
     for name in LEGACY_FILE_NAMES:
         if _read_optional_file(peer_directory / name) is not None:
             remove_file(peer_directory / name)
@@ -156,7 +155,9 @@ def _read_approvals(path: Path) -> ApprovalSet | None:
 
 
 def _write_approvals(path: Path, approvals: ApprovalSet) -> None:
-    replace_shared_file(path, _append_checksum(msgspec.json.encode(approvals)))
+    """Omit empty tables, since an earlier release takes an unknown key for corruption."""
+    tables = {key: value for key, value in asdict(approvals).items() if value}
+    replace_shared_file(path, _append_checksum(msgspec.json.encode(tables)))
 
 
 def _append_checksum(payload: bytes) -> bytes:

@@ -159,7 +159,8 @@ def create_peer_directories(
             )
             # Founders share one run config, so each approves the amendments that it begins with.
             is_founding = not founders or _founds_fork(new_members, founders, fork_point)
-            amendments = corpus.pin_amendments(run.amendments) if is_founding else ()
+            step = fork_point.step if fork_point else 0
+            amendments = corpus.pin_amendments(run.amendments, (), step) if is_founding else ()
             for member in new_members:
                 create_directories(peer_directory := directory / member.name, DIRECTORY_MODE)
                 copy_file(corpus.manifest.path, peer_directory / "manifest.bin")

@@ -14,7 +14,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import (
+    find_dropped_streams,
     find_past_change,
+    format_amendments,
     relocate_streams,
     select_effective,
 )
@@ -74,6 +76,7 @@ from burstmesh.net.identity import (
 from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
+from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
@@ -203,6 +206,8 @@ def fork_run(
             try:
                 if record:
                     write_fork_data(data, stored.layout, identity, stored.store.log, record, state)
+                else:  # Its peer may lack the base model, which this has the hash of.
+                    claim_directory(data, identity)
             except WriteError as error:
                 raise InputError(str(error)) from None
             sync_path(directory)
@@ -398,9 +403,12 @@ def _write_peer_files(
     ending_list = read_ending_list(stored.path, read_amendment_history(stored.path))
     approved = read_reported_amendments(log) if ending_list is None else ending_list
     amendments = relocate_streams(approved, locations)
+    # Their files may be deleted, and a founder's `init` must approve the list without them.
+    dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
+    run_text = format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
-        "run.toml": format_run_config(replace(run, amendments=amendments)),
+        "run.toml": run_text + format_amendments(amendments, dropped),
         CERTIFICATE_FILE_NAME: load_member_credential(source).certificate,
         "peer.toml": format_peer_config(_resolve_locations(config, source), run),
         FOUNDERS_FILE_NAME: format_founders(

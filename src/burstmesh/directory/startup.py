@@ -15,14 +15,21 @@ from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.loader import adopt_numerics_version
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    load_fork_point,
+    load_members,
+)
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.durable_files import copy_directory_permissions
 from burstmesh.errors import InputError, MiscomputationError
+from burstmesh.memory import allocate_state_array
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.model.engines import get_layout
@@ -147,7 +154,7 @@ def open_run(
                 load_cached_state,
             )
         finally:  # This attempt may have replayed steps on the initial weights.
-            create_state = partial(load_initial_state, run, layout, path, weights_hash)
+            create_state = partial(load_starting_state, run, layout, path, weights_hash)
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
         if run.model.factory and not run.model.init_from and not restored.snapshot_step:
             _store_initial_weights(run, layout, directory.path, weights_hash)
@@ -192,7 +199,7 @@ def open_stored_corpus(
     """Open the corpus of the directory `path`. Files that its log has dropped may be gone.
 
     With `may_lag`, other members may have committed later steps. So files may also be gone if an
-    amendment in the log, in `run` or in this lab's approval drops them at a later step.
+    amendment in the log, in `run` or in any lab's approval drops them at a later step.
     """
 
     def read_committed() -> tuple[int, Amendments]:
@@ -204,8 +211,7 @@ def open_stored_corpus(
     def list_known_amendments() -> Iterator[Amendments]:
         if may_lag:
             yield from (run.amendments, read_committed()[1])
-            if approval := load_amendment_approval(path):
-                yield approval.amendments
+            yield from (a.amendments for a in load_all_approvals(path).amendments.values())
 
     manifest_path = path / "manifest.bin"
     return open_corpus(run, manifest_path, is_new_run, read_committed, list_known_amendments)
@@ -284,6 +290,8 @@ def _hash_initial_weights(
     except InputError:
         if stored:  # A relative path changes when the directory moves.
             return _use_stored_hash(run, layout, path, stored)
+        if found and _fetches_first_state(path):
+            return _use_stored_hash(run, layout, path, found[1])
         if found and found[1].run.model.init_from:  # It may be refused only for new runs.
             weights_hash = found[1].fields["initial_weights"]
             with contextlib.suppress(InputError):
@@ -291,6 +299,26 @@ def _hash_initial_weights(
                 return weights_hash, lambda: state
         raise
     return hash_arrays([weights]).hex(), partial(TrainingState, run, layout, weights)
+
+
+def load_starting_state(
+    run: RunConfig, layout: Layout, path: Path, weights_hash: str
+) -> TrainingState:
+    """Return state 0, or zeros in its place if it is unavailable and no step can use it."""
+    try:
+        return load_initial_state(run, layout, path, weights_hash)
+    except InputError:
+        if not (run.model.init_from and _fetches_first_state(path)):
+            raise
+    (weights := allocate_state_array(layout.size)).fill(0)
+    return TrainingState(run, layout, weights)
+
+
+def _fetches_first_state(path: Path) -> bool:
+    """A fork's members hold no gradient up to its step, so none of them replays from state 0."""
+    founders_path = path / FOUNDERS_FILE_NAME
+    fork_point = load_fork_point(founders_path) if founders_path.exists() else None
+    return bool(fork_point and fork_point.step and len(load_members(path / MEMBERS_FILE_NAME)) > 1)
 
 
 def _store_initial_weights(
@@ -304,4 +332,4 @@ def _use_stored_hash(
     run: RunConfig, layout: Layout, path: Path, stored: RunIdentity
 ) -> tuple[str, Callable[[], TrainingState]]:
     weights_hash = stored.fields["initial_weights"]
-    return weights_hash, partial(load_initial_state, run, layout, path, weights_hash)
+    return weights_hash, partial(load_starting_state, run, layout, path, weights_hash)

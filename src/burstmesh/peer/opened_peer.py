@@ -27,11 +27,12 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     use_peer_locations,
 )
-from burstmesh.directory.approval_files import save_all_approvals
+from burstmesh.directory.approval_files import remove_legacy_files, save_all_approvals
 from burstmesh.directory.members import save_members
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import (
     get_last_step,
+    load_starting_state,
     open_run,
 )
 from burstmesh.durable_files import replace_file
@@ -52,8 +53,8 @@ from burstmesh.peer.state_cache import StateCache
 from burstmesh.peer.vote_digest import (
     MemberDigests,
 )
+from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
-from burstmesh.storage.reader import load_initial_state
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.state import TrainingState
 
@@ -131,7 +132,7 @@ class OpenedPeer:
 
     def create_initial_state(self) -> TrainingState:
         weights_hash = self.stored.identity.fields["initial_weights"]
-        return load_initial_state(self.run, self.layout, self.directory, weights_hash)
+        return load_starting_state(self.run, self.layout, self.directory, weights_hash)
 
     def save_members(self, change: MemberChange) -> None:
         with convert_write_errors(self.directory):
@@ -142,6 +143,12 @@ class OpenedPeer:
         with convert_write_errors(self.directory):
             save_all_approvals(self.directory, self.own_member, approvals)
         self.digests.copy_ledger()
+
+    def raise_format_version(self) -> None:
+        """Earlier formats' releases cannot resume afterwards. The ledger must have been saved."""
+        claim_directory(self.stored.directory, self.stored.identity)
+        with convert_write_errors(self.directory):
+            remove_legacy_files(self.directory)
 
     def restore_vote_digest(self) -> None:
         self.vote_file.restore_digest()

@@ -6,7 +6,6 @@ import logging
 import secrets
 import sys
 import time
-from functools import partial
 from pathlib import Path
 
 from burstmesh.config.members import (
@@ -45,7 +44,6 @@ from burstmesh.peer.revocation_copies import RevocationCopies, RevocationReplica
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.worker_access import WorkerAccess
 from burstmesh.runtime import Link, LinkHandler
-from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.training.record import StepRecord
 from burstmesh.transfer.messages import POOL_PROTOCOL
@@ -224,8 +222,7 @@ class Peer:
     def _raise_format_version(self) -> None:
         """Wait for a majority, so that a peer that has upgraded alone can go back."""
         if self._node.ledger.is_current:
-            stored = self._opened.stored
-            self._node.disk.submit(partial(claim_directory, stored.directory, stored.identity))
+            self._node.disk.submit(self._opened.raise_format_version)
         else:
             self._runtime.call_later(POLL_INTERVAL_S, self._raise_format_version)
 

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import FOUNDERS_FILE_NAME, compact_certificate, load_members
 from burstmesh.config.peer import is_peer_directory
-from burstmesh.data.corpus import open_corpus
 from burstmesh.data.parallel import get_core_count
 from burstmesh.directory.amendments import use_peer_locations
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import relocate_stored_run
+from burstmesh.directory.startup import open_stored_corpus
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
@@ -102,7 +102,7 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
         return max((s for s in stored.store.snapshots.list_all_steps() if s < step), default=0)
 
     stored = max(holders, key=get_start_step)
-    corpus = open_corpus(stored.identity.run, stored.path / "manifest.bin")
+    corpus = open_stored_corpus(stored.identity.run, stored.path)
     if is_peer_directory(stored.path):
         use_peer_locations(corpus, stored.path)
     latest_record = stored.store.log.read_latest_record()

@@ -101,10 +101,14 @@ def claim_directory(
     version, stored_version = FORMAT_VERSION, read_format_version(directory)
     if keeps_format and stored_version:
         version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION)
-    is_current = stored == identity and stored_version == version
-    current_frame = _read_identity_frame(directory) if is_current else None
-    contents = _IdentityFile(version, msgspec.Raw(msgspec.json.encode(identity)))
-    payload = current_frame.payload if current_frame else msgspec.json.encode(contents)
+    encoded = msgspec.Raw(msgspec.json.encode(identity))
+    if stored and (stored_file := _read_identity_file(directory)):
+        is_same_run = (stored.fields, stored.fork_id) == (identity.fields, identity.fork_id)
+        # An earlier format lacks keys of the present run config, and its release refuses those.
+        is_kept = is_same_run and version < FORMAT_VERSION
+        if is_kept or (stored == identity and stored_version == version):
+            encoded = stored_file.identity
+    payload = msgspec.json.encode(_IdentityFile(version, encoded))
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:
             temporary_name = f"partial-{name}"

@@ -16,7 +16,7 @@ import msgspec
 from burstmesh.config.amendments import is_equivalent
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
-from burstmesh.directory.approval_files import load_all_approvals, remove_legacy_files
+from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.sockets import serve_socket
 from burstmesh.directory.upgrades import UpgradeFile, load_upgrades
@@ -51,7 +51,6 @@ class RunningStore(DecisionStore):
         upgrades = load_upgrades(directory)
         upgrader.stage_upgrade(upgrades.get_staged(get_version()), upgrades.sequence)
         self.add_approvals(load_all_approvals(directory))
-        self._queue_write(partial(remove_legacy_files, directory))
 
     def write_file(self, path: Path, content: bytes) -> None:
         self._queue_write(partial(super().write_file, path, content))
