@@ -1,6 +1,7 @@
 """Data beyond a memory budget is in spill files, keeps its bytes, and leaves nothing behind."""
 
 import asyncio
+import contextlib
 import fcntl
 import os
 import struct
@@ -43,8 +44,12 @@ def read_status_bytes(key):
 
 
 def count_spilled_bytes(directory):
-    links = [path for path in Path("/proc/self/fd").iterdir() if path.is_symlink()]
-    return sum(512 * p.stat().st_blocks for p in links if p.readlink().parent == directory)
+    byte_count = 0
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # The reclaimer opens files briefly.
+            if path.readlink().parent == directory:
+                byte_count += 512 * path.stat().st_blocks
+    return byte_count
 
 
 @pytest.fixture
@@ -91,6 +96,15 @@ def test_no_hole_shares_a_folio_with_a_buffer(tmp_path, full_budget):
     wait_until(lambda: count_spilled_bytes(tmp_path) < allocated_bytes)
     wait_until(lambda: not full_budget._freed_ranges)
     assert round((allocated_bytes - count_spilled_bytes(tmp_path)) / HOLE_BYTES, 1) == 1
+
+
+def test_a_command_without_any_spill_file_uses_its_window(tmp_path):
+    absent_path, limit_bytes = tmp_path / "absent", read_status_bytes("RssAnon")
+    with MemoryBudget(limit_bytes, 100 * MIB, lambda: absent_path, absent_path):
+        array = allocate_state_array(16 * MIB)
+        with pytest.raises(SpillError, match="cannot create a spill file"):
+            allocate_state_array(16 * MIB)
+    assert array.nbytes == 64 * MIB
 
 
 def test_a_slab_is_closed_with_its_last_buffer(tmp_path, full_budget):

@@ -149,7 +149,7 @@ class MemoryBudget:
                 self._spares.clear()
                 self._spilled.clear()
 
-    def reserve_bytes(self, byte_count: int) -> bool:
+    def reserve_bytes(self, byte_count: int, extra_bytes: int = 0) -> bool:
         """Return whether `byte_count` more fit, and count them until the next measurement."""
         spare_s = (self._limit_bytes - self._used_bytes - byte_count) / _MAX_GROWTH_BYTES_PER_S
         if (now := time.monotonic()) - self._measured_at >= max(spare_s, RECLAIM_INTERVAL_S):
@@ -157,7 +157,7 @@ class MemoryBudget:
             with self._lock:
                 self._used_bytes, self._measured_at = heap_bytes + self._count_resident_bytes(), now
         with self._lock:
-            if self._used_bytes + byte_count > self._limit_bytes:
+            if self._used_bytes + byte_count > self._limit_bytes + extra_bytes:
                 return False
             self._used_bytes += byte_count
         return True
@@ -204,7 +204,7 @@ class MemoryBudget:
             spares = self._spares[byte_count] if is_recycled else []
             fits = spares or byte_count < MIN_MAPPED_BYTES or self.reserve_bytes(byte_count)
             mapping = spares.pop() if spares else self._map_resident(byte_count) if fits else None
-        if not mapping and (file := self._wait_for_disk(partial(self._map_spill_file, byte_count))):
+        if not mapping and (file := self._wait_for_disk(self._map_spill_file, byte_count)):
             return self._view_spilled(file, 0, byte_count)  # A reuse would read old pages.
         mapping = mapping or self._map_resident(byte_count)
         array = np.frombuffer(mapping, np.uint8)
@@ -223,11 +223,11 @@ class MemoryBudget:
         """Return None if `byte_count` belongs in memory."""
         if byte_count < MIN_SPILLED_BYTES or self.reserve_bytes(byte_count):
             return None
-        return self._wait_for_disk(partial(self._allocate_in_slab, byte_count))
+        return self._wait_for_disk(self._allocate_in_slab, byte_count)
 
     def create_spill_file(self, name: str, byte_count: int) -> tuple[int, mmap.mmap] | None:
         """Return the descriptor and the mapping of a file that lasts as long as the budget."""
-        result = self._wait_for_disk(partial(self._open_spill_file, name, byte_count))
+        result = self._wait_for_disk(partial(self._open_spill_file, name), byte_count)
         return result and (result[0], result[1].mapping)
 
     def has_spill_files(self) -> bool:
@@ -239,14 +239,17 @@ class MemoryBudget:
     def _map_resident(self, byte_count: int) -> mmap.mmap:
         return self.add_resident(self.map_state_file(byte_count) or mmap.mmap(-1, byte_count))
 
-    def _wait_for_disk(self, allocate: Callable[[], ResultT]) -> ResultT | None:
+    def _wait_for_disk(self, allocate: Callable[[int], ResultT], byte_count: int) -> ResultT | None:
         """Repeat `allocate` while the disk refuses it. Return None if this thread cannot wait."""
         while True:
             try:
-                return allocate()
+                return allocate(byte_count)
             except SpillError as error:
                 error_number = getattr(error.__cause__, "errno", None)
                 if self._fallback_directory or error_number in _UNSUPPORTED_ERRNOS:
+                    # Without spill files, the window is unused.
+                    if not self._spilled and self.reserve_bytes(byte_count, self._window_bytes):
+                        return None
                     raise
                 refused_at = now = time.monotonic()
                 if error_number in (errno.ENOSPC, errno.EDQUOT):

@@ -34,7 +34,7 @@ def test_reply_with_records_of_the_largest_list_fits(tmp_path):
     store.log.head.step = 10
     store.log.read_record = lambda step: replace(record, step=step, fingerprint=fingerprint)
     runtime.submit = lambda lane, function, finish, handle_error: finish(function())
-    FetchServer(runtime, store, Mock(), Mock(), neighbors, None).handle_fetch(
+    FetchServer(runtime, store, *2 * [Mock(snapshot_steps=[])], neighbors, None).handle_fetch(
         "b", ItemKey("records", 3)
     )
     payload = neighbors.get_link().send.call_args.args[1]

@@ -79,7 +79,19 @@ def find_smallest_budget(directory):
     return int(re.search(r"at least (\d+)MiB", str(refusal.value))[1]) << 20
 
 
-def test_the_default_budget_leaves_room_for_the_local_workers(peer_directory, monkeypatch):
+def test_a_small_model_needs_no_room_for_windows(peer_directory, monkeypatch):
+    limit_bytes = find_smallest_budget(peer_directory)
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
+    sizing = OpenedPeer(peer_directory, PeerOptions(workers=4)).budget.sizing
+    assert sizing.budget_bytes == sizing.memory.min_budget_bytes
+    with pytest.raises(InputError, match="for the peer and 40 local workers"):
+        OpenedPeer(peer_directory, PeerOptions(workers=40))
+
+
+def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypatch):
+    run_path = write_run(tmp_path, model={"width": 512, "vocab_size": 4096})
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    peer_directory = tmp_path / "mesh/a"
     limit_bytes = find_smallest_budget(peer_directory)
     monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
     assert (

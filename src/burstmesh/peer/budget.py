@@ -182,8 +182,9 @@ class PeerBudget:
             return ModelSizing(plan, memory, budget_bytes)
         # A local worker needs about as much as the verifier. None runs during a peer's start.
         worker_bytes = self._worker_count * memory.verifier_bytes
-        running_bytes = self._peer_count * memory.min_budget_bytes + worker_bytes
-        if limit_bytes < (needed_bytes := max(running_bytes, self._peer_count * min_bytes)):
+        running_bytes = self._peer_count * memory.min_running_bytes + worker_bytes
+        start_bytes = max(min_bytes, self._peer_count * self._start_bytes)
+        if limit_bytes < (needed_bytes := max(running_bytes, start_bytes)):
             peers = "the peer" if self._peer_count == 1 else f"{self._peer_count} peers"
             settings = "pool.workers" if self._peer_count == 1 else "--peers or --workers"
             raise InputError(
@@ -191,7 +192,8 @@ class PeerBudget:
                 f"{self._worker_count} local workers, {subject} needs at least "
                 f"{math.ceil(needed_bytes / (1 << 20))}MiB; lower {settings}, or add memory"
             )
-        return ModelSizing(plan, memory, (limit_bytes - worker_bytes) // self._peer_count)
+        share_bytes = (limit_bytes - worker_bytes) // self._peer_count
+        return ModelSizing(plan, memory, max(share_bytes, memory.min_budget_bytes))
 
     def _count_missing_bytes(self, needed_bytes: int) -> int:
         with contextlib.suppress(OSError):  # The next write reports a failing disk.
