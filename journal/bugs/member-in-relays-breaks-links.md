@@ -3,7 +3,8 @@
 - **Found by:** An independent tester (a model).
 - **Symptom:** Two labs without an address had a link in 8 of 121 samples, and `init` counted two relays.
 - **Cause:** A lab registered with that host by name and by address, and each registration closed the other, with its circuits.
-- **Fix:** A peer stops dialling an entry at which a member's key answers, which also covers another name of that host. `status` and `doctor` name the entry.
+- **Fix:** A peer stops dialling an entry at which the key of a member or of another registered relay answers, whatever the host's name. `status` and `doctor` name the entry.
   `init` refuses an equal address.
-- **Cost:** The entry closes the circuits once after each start and change of members. Two names of one standalone relay still conflict in this way.
-- **Test:** `test_member_among_the_standalone_relays_gets_one_registration`, `test_init_refuses_a_relay_at_the_address_of_a_member`.
+- **Cost:** The entry closes the circuits once after each start and change of members.
+- **Test:** `test_member_among_the_standalone_relays_gets_one_registration`, `test_two_names_of_one_relay_get_one_registration`,
+  `test_init_refuses_a_relay_at_the_address_of_a_member`.

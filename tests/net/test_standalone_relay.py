@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from burstmesh.config.members import Member, format_members, load_members
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from burstmesh.net.relay_client import POLL_INTERVAL_S
 from burstmesh.net.relay_founders import SignedFounders, send_founders, sign_founders
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.standalone_relay import StandaloneRelay
@@ -127,3 +128,13 @@ async def test_relay_of_two_members_follows_a_replacement_that_the_old_key_appro
     await wait_until(lambda: b.client.errors)
     assert load_members(tmp_path / "members.toml") == members
     assert not task.done()
+
+
+@run_on_loop
+async def test_two_names_of_one_relay_get_one_registration(tmp_path):
+    task, address, (a, _) = start_relay(tmp_path, "ab")
+    a.client._standalone_addresses = [address, address.replace("127.0.0.1", "localhost")]
+    await wait_until(lambda: "the same relay as" in str(a.client.errors))
+    link = await a.dial_member("b")
+    await asyncio.sleep(4 * POLL_INTERVAL_S)
+    assert link.is_open and not task.done()

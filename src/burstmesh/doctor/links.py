@@ -21,7 +21,7 @@ from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
-from burstmesh.net.relay_client import MEMBER_RELAY_REMARK
+from burstmesh.net.relay_client import DUPLICATE_RELAY_PREFIX
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.runtime import Buffer, Identity, Link
@@ -37,7 +37,7 @@ NO_ANSWER = "no answer"
 _REMEDIES = (
     ("does not accept this certificate", True, "a majority must first approve this lab"),
     ("certificate is not accepted", False, "compare `burstmesh members list` in both labs"),
-    (MEMBER_RELAY_REMARK, False, "remove that address from `relays` in peer.toml"),
+    (DUPLICATE_RELAY_PREFIX, False, "remove that address from `relays` in peer.toml"),
     ("version differs", False, "install the same version of burstmesh in both labs"),
     ("differs", False, "both labs need the same run, so compare that setting or file"),
     ("BURSTMESH_PROXY", False, "the host must run, and the proxy must allow CONNECT to its port"),

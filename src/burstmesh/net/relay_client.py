@@ -39,7 +39,7 @@ STANDBY_RETRY_S = 5.0
 MIN_BACKOFF_S = 30.0
 MAX_BACKOFF_S = 3600.0
 """A link that has lasted this long resets the backoff of its route."""
-MEMBER_RELAY_REMARK = "which relays on its own port anyway"
+DUPLICATE_RELAY_PREFIX = "it is the same relay as"
 
 
 @dataclass
@@ -87,8 +87,8 @@ class RelayClient:
         self._members: dict[str, Member] = {}
         self._key_names: dict[str, str] = {}
         self._addresses: dict[str, str] = {}
-        self._member_addresses: set[str] = set()
-        """Those of `standalone_addresses` at which a member has answered."""
+        self._relay_certificates: dict[str, bytes] = {}
+        """That which has last answered at each of `standalone_addresses`, in DER form."""
         self._registrations: dict[str, SocketLink] = {}
         self._registered_names: dict[str, frozenset[str]] = {}
         self._suspected_at_bytes: dict[str, int] = {}
@@ -110,7 +110,11 @@ class RelayClient:
         self._key_names = {member.name: get_key_name(member) for member in members}
         keys = tuple(replace(member, address=None) for member in self._members.values())
         self._member_list = MemberList(membership_step, keys)
-        self._member_addresses.clear()
+        self._relay_certificates = {  # A relay may have taken over the address of a member.
+            address: der
+            for address, der in self._relay_certificates.items()
+            if self.is_registered(address)
+        }
         self._update_addresses()
         for link in self._registrations.values():
             self._send_member_list(link)
@@ -152,17 +156,10 @@ class RelayClient:
             task.cancel()
 
     def handle_open(self, link: Link) -> None:
-        relay_name = link.remote.name
-        connection = self._registrations[relay_name].streams[0].connection
-        assert isinstance(connection, TlsConnection)
-        name = self._transport.get_member_name(connection.get_remote_der())
-        if name and relay_name in self._standalone_addresses:
-            # A relay keeps one registration of each member, so two would keep closing each other.
-            self._member_addresses.add(relay_name)
-            self.errors[relay_name] = f"it is member {name}, {MEMBER_RELAY_REMARK}"
-            logger.warning("no link to relay %s: %s", relay_name, self.errors[relay_name])
-            link.close()
-            return
+        if (relay_name := link.remote.name) in self._standalone_addresses:
+            connection = self._registrations[relay_name].streams[0].connection
+            assert isinstance(connection, TlsConnection)
+            self._relay_certificates[relay_name] = connection.get_remote_der()
         self.errors.pop(relay_name, None)
         self._send_member_list(link)
         link.send(self._guest_list)
@@ -185,20 +182,39 @@ class RelayClient:
         self._suspected_at_bytes.pop(relay_name, None)
         # A relay is not authenticated, so its text must not reach a terminal unescaped.
         reason = ascii(link.close_reason)[1:-1]
-        if relay_name not in (*self._addresses, *self._standalone_addresses):
+        if relay_name in self._addresses:
+            self._record_error(relay_name, reason)
+        elif relay_name not in self._standalone_addresses:
             self.errors.pop(relay_name, None)
-        elif relay_name not in self._member_addresses and self.errors.get(relay_name) != reason:
-            self.errors[relay_name] = reason
-            logger.info("no link to relay %s: %s", relay_name, reason)
         for relayed_link, dial in self._dials.items():
             if dial.relay_name == relay_name:
                 relayed_link.abort(f"the link to relay {relay_name} has closed")
 
+    def _record_error(self, relay_name: str, reason: str) -> None:
+        if self.errors.get(relay_name) != reason:
+            self.errors[relay_name] = reason
+            logger.info("no link to relay %s: %s", relay_name, reason)
+
+    def _find_original_relay(self, address: str) -> str | None:
+        """Return another name of the host at `address`, under which it relays already."""
+        if not (der := self._relay_certificates.get(address)):
+            return None
+        if name := self._transport.get_member_name(der):
+            return f"member {name}"
+        names = [n for n in self._registered_names if self._relay_certificates.get(n) == der]
+        return names[0] if names and address not in names else None
+
     def _update_addresses(self) -> None:
+        addresses = []
+        for address in self._standalone_addresses:
+            # A relay keeps one registration of each member, so two would keep closing each other.
+            if original := self._find_original_relay(address):
+                self._record_error(address, f"{DUPLICATE_RELAY_PREFIX} {original}")
+            else:
+                addresses.append(address)
         outbound_names = [name for name, member in self._members.items() if not member.address]
         needs_all = self._own_name in outbound_names and len(outbound_names) > 1
         # Every member registers with a standalone relay, which has no other source of the members.
-        addresses = (a for a in self._standalone_addresses if a not in self._member_addresses)
         self._addresses = {address: address for address in addresses} | {
             name: member.address
             for name, member in self._members.items()
