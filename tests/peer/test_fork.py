@@ -138,7 +138,7 @@ def test_advice_compares_only_losses_of_the_latest_context_length(tmp_path, monk
         ([3.0] * 20 + [3.0 + 0.04 * index for index in range(200)], 27),
         ([3.0] * 20 + [5.0] * 20 + [3.2, 5.0, 9.0], 19),
         ([], 0),
-        ([5.0, 0.0] + [3.0] * 20 + [0.0, 80.0], 22),
+        ([5.0, 0.0] + [3.0] * 20 + [0.0, 80.0], 21),
     ],
     ids=["jump", "recovered spike", "slow rise", "easy batch after a rise", "no step", "no target"],
 )
