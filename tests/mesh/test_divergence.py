@@ -101,3 +101,20 @@ def test_a_withdrawal_ends_the_verdict_also_if_a_member_still_relays_it():
         divergence.check_step("ab", {"b": Heartbeat(committed_step=20, faults=faults)})
         world.run_until(lambda: False, 1.0)
     assert not halts
+
+
+def test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab():
+    mesh = start_mesh((4, 4, 0))
+    failing, late = mesh.peers[:2]
+    failing.lab.is_streaming = False  # An interrupted stream would repeat the failed shards.
+    mesh.run_steps(2)
+    assert mesh.world.run_until(
+        lambda: failing.node.contribution.is_computing and late.node.contribution.is_computing, 5
+    )
+    failing.lab.is_miscomputing, late.lab.worker_count = True, 0
+    assert mesh.world.run_until(lambda: failing.node.faults.divergence.failures, 5)
+    failing.lab.is_miscomputing = False
+    (failure,) = failing.node.faults.divergence.failures
+    mesh.world.run_until(lambda: False, 60)
+    computed = failing.node.contribution.computed
+    assert computed and failure.shards not in computed
