@@ -20,3 +20,7 @@ vote at this path. It also refuses an earlier release's lone directory without `
 
 **Tests.** tests/peer/test_earlier_lone_member.py, and `test_restored_founder_that_no_member_reaches_does_not_vote`, whose backup now has
 format 3, as every real one has. Tests that resume stored lone directories write the vote digest that their machine would have.
+
+**The first fix was incomplete.** An independent tester (a model) found two ways around it. A start that used the later members in `/dev/shm` raised the
+format but left `members.toml` lone, so that the next reboot removed all evidence; it now writes that file first. A directory without an
+identity skipped the check; it now needs a current vote digest too.

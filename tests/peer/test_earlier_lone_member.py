@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from burstmesh.config.members import load_members
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.identity import read_format_version
@@ -32,6 +34,21 @@ def test_restored_founder_is_refused_and_keeps_its_format(tmp_path):
     shutil.rmtree(directory / "data")
     assert "run `burstmesh init`" in read_refusal(directory)
     assert not (directory / "data").exists()
+
+
+def test_later_members_outlast_the_reboot_after_a_first_start(tmp_path):
+    directory = extract_histories(tmp_path)["backup"][0].directory
+    OpenedPeer(tmp_path / "grown/a", PeerOptions())  # The same member, before its restore.
+    OpenedPeer(directory, PeerOptions())
+    assert len(load_members(directory / "members.toml")) == 3
+
+
+def test_restored_founder_without_an_identity_is_refused(tmp_path):
+    directory = extract_histories(tmp_path)["backup"][0].directory
+    reboot_machine(directory)
+    for path in directory.glob("data/identity*"):
+        path.unlink()
+    assert "the release that wrote it" in read_refusal(directory)
 
 
 def test_lone_member_of_format_4_starts_after_a_reboot(tmp_path):

@@ -60,9 +60,10 @@ def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_p
         fork_run(parent, 9, target, fetches=True, members_path=founders_path)
     fork_run(parent, 8, target, fetches=True, members_path=founders_path)
     assert load_fork_id(target / "founders.toml") == load_fork_id(founders_path)
+    assert load_amendment_approval(target) is None  # Its list lacks a committed amendment.
     lagging = LocalPeer(target, [], ["--workers", "1"])
     with run_peers([holder, lagging], until_step=8):  # The lagging lab has seen no amendment.
-        wait_until(lambda: len(load_ledger(target).amendments) == 2)
+        wait_until(lambda: load_ledger(target).amendments)
         run_cli("amend", target, "--approve", load_amendment_approval(holder.directory).digest)
     check_training([holder, lagging], "grown")
     assert open_evidence(target, None).initial.exclusions == EVIDENCE.exclusions

@@ -50,7 +50,7 @@ def test_founder_uses_the_later_members_that_its_machine_still_has(peers, tmp_pa
     assert list_checksums(founder.directory) == list_checksums(joiner.directory)
 
 
-def test_notice_stops_a_founder_whose_machine_has_rebooted(peers):
+def test_notice_stops_a_founder_whose_run_has_grown_on_another_machine(peers):
     founder, *others = peers
     with run_peers([], until_step=LAST_STEP, other_peers=others):  # No worker races the notice.
         error = run_cli("peer", founder.directory, "--workers", 0, expected_status=2, timeout_s=60)

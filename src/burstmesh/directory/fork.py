@@ -158,6 +158,11 @@ def fork_run(
         if record and is_abbreviated(record):
             record = _restore_amendments(stored.store.log, record)
         notes = [_describe_parent(stored, step)] if new_members else []
+        if given_fork_id:
+            notes.append(
+                "This lab may have missed an amendment, so it approves no list. If the first step "
+                "waits, use `burstmesh amend --pending` and `--approve` while its peer runs."
+            )
         parent_directory = real_target.parent
         create_directories(parent_directory)
         root = resources.enter_context(_open_scratch_directory(real_target))
@@ -422,6 +427,8 @@ def _write_peer_files(
     # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
     copies, keys = load_ledger(source).hosts, map(get_approver_id, members.pinned)
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys if key in copies}))
+    if not record and members.fork_point.founding_step == members.fork_point.step:
+        return  # Such labs can be the fork's majority, and their list may lack an amendment.
     base = record or log.head
     bases = [record.amendments if record else approved]
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
