@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Symptom.** A web server could not read a `.ds.loss`, and answered 403. The run trained on the masked tokens, without a message.
 - **Cause.** Object stores answer 403 for an absent key, so that status counted as absence on every server.
-- **Fix.** For any optional file beside a token file, 403 means absence only if an absent name gets 403 too, and the token file does not. On a server
+- **Fix.** For an optional file beside a token file, [other than JSON](forbidden-prepare-json-breaks-export.md), 403 means absence only if an absent name gets 403 too, and the token file does not. On a server
   that forbids absent names, no response tells a forbidden file from an absent one.
 - **Cost.** Two more requests for each optional file that gets 403.
 - **Test.** `test_forbidden_mask_is_an_error`, and `test_server_that_forbids_every_absent_name_has_no_mask` for the other kind of server.

@@ -3,6 +3,6 @@
 - **Found by** an independent tester (a model).
 - **Symptom.** "cannot encode 1 of 40", after a MiB of good text.
 - **Cause.** The limit was 1% of each batch, whatever its size.
-- **Fix.** A short batch is encoded with the one before it. A job of `--part` may have no such batch, so with at least a MiB of input the limit is at least 1% of a MiB.
-- **Cost.** One more batch in memory. Speed is not measured.
+- **Fix.** With at least a MiB of input, the limit is at least 1% of a MiB. A first attempt also [merged batches](merged-batches-multiply-memory.md).
+- **Cost.** Speed is not measured.
 - **Test.** `test_short_remainder_may_lose_as_much_as_a_whole_batch`.

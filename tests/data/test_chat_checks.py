@@ -1,6 +1,7 @@
 """`prepare --format chat` keeps every field of a record in its place, or refuses the record."""
 
 import json
+import re
 from pathlib import Path
 
 import numpy as np
@@ -22,6 +23,7 @@ from tests.support.runs import run_cli
 PROMPT = "{% if add_generation_prompt %}<|start|>assistant\n{% endif %}"
 TOOLS = [{"type": "function", "function": {"name": "get_tide", "description": "Up to <|end|>"}}]
 ARGUMENTS = {"harbor": "Brest", "days": 2}
+DETAILS = [{"type": "reasoning.text", "text": "Hm.", "format": "unknown"}]
 PARTS = [{"type": "text", "text": text} for text in ("Which", "quay?")]
 
 
@@ -78,7 +80,7 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
         ({"messages": [QUESTION, REASONING] * 2}, LAST_PIECE, 'omits message 2.*"weight": 0'),
         ({}, build_template("{{ m.content[:5] }}"), "omits or rewrites"),
         ({}, build_template("{{ m.content | replace('quay', '') }}"), "omits message 1"),
-        ({"messages": [QUESTION | {"content": PARTS}, ANSWER]}, build_template(), "join its parts"),
+        ({"messages": [QUESTION, ANSWER | {"reasoning_details": DETAILS}]}, None, "'reasoning_d"),
         (
             {"messages": [QUESTION, ANSWER | {"content": [{"type": "reasoning", "text": "Hm."}]}]},
             None,
@@ -140,6 +142,74 @@ def test_template_joins_the_parts_of_a_content():
     body = "{{ m.content if m.content is string else m.content | join('--', 'text') }}"
     record = {"messages": [QUESTION | {"content": PARTS}, ANSWER]}
     assert "Which--quay?" in prepare_texts(record, build_template(body))[0]
+
+
+@pytest.mark.parametrize("body", ["{{ m.content }}", "{{ '' + m.content }}"])
+def test_parts_are_joined_if_the_template_takes_no_list(body):
+    record = {"messages": [QUESTION | {"content": PARTS}, ANSWER | {"content": PARTS}]}
+    text, targets = prepare_texts(record, build_template(body))
+    assert text.count("Whichquay?") == 2 and targets == "Whichquay?<|end|>"
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        {"name": "get_tide", "args": {"harbor": "Brest"}, "id": "1"},
+        {"name": "get_tide", "arguments": {}, "input": [777]},
+        {"function": {"name": "get_tide", "parameters": {"days": 777}}},
+        {"function": {"name": "get_tide"}, "arguments": {"days": 777}},
+    ],
+)
+def test_arguments_under_another_key_are_rendered_or_refused(call):
+    record = {"messages": [QUESTION, ANSWER | {"tool_calls": [call]}]}
+    body = "{% for c in m.tool_calls %}{% set f = c.function or c %}{{ f.name }}{{ f.arguments }}"
+    with pytest.raises(InputError, match="omits a part of 'tool_calls'"):
+        prepare_records([record], build_template("{{ m.content }}" + body + "{% endfor %}"))
+    template = build_template("{{ m.content }}{{ m.tool_calls | tojson if m.tool_calls }}")
+    assert json.dumps(call) in prepare_texts(record, template)[1]
+
+
+def test_reasoning_may_be_repeated_in_other_fields():
+    answer = ANSWER | {
+        "reasoning_content": "",
+        "thinking": "Hm. Yes.",
+        "reasoning_details": DETAILS,
+    }
+    template = build_template("{{ m.reasoning_content }}{{ m.content }}")
+    assert prepare_texts({"messages": [QUESTION, answer]}, template)[1].startswith("Hm. Yes.This")
+
+
+def test_omitted_text_of_an_unknown_field_is_reported_once(capsys):
+    answer = ANSWER | {"notes": [{"text": "Hm."}], "style": "Brief.", "score": 1, "id": "a"}
+    template = build_template("{{ m.style }}{{ m.content }}")
+    prepare_records([{"messages": [QUESTION, answer]}] * 2, template)
+    assert re.findall("omits the text of the message field '(.*?)'", capsys.readouterr().err) == [
+        "notes"
+    ]
+
+
+@pytest.mark.parametrize(
+    ("template", "expected"),
+    [
+        (build_template(ending="{{ eos_token }}").replace("<|start|>", "<|endoftext|>"), ""),
+        (
+            build_template(ending="{{ eos_token }}", preamble="<s>Be brief.").removesuffix(PROMPT),
+            "<|start|>assistant\n",
+        ),
+    ],
+)
+def test_greeting_has_the_targets_of_a_later_answer(template, expected):
+    _, targets = prepare_texts({"messages": [ANSWER, QUESTION, ANSWER]}, template)
+    assert targets == f"{expected}This one.<|endoftext|>" * 2
+
+
+def test_prompt_token_that_strips_whitespace_is_no_target(tokenizer):  # noqa: F811
+    tokenizer.add_tokens([AddedToken("<|bot|>", rstrip=True, special=True)])
+    tokenizer.save_pretrained("source")
+    template = build_template("{{ '<|bot|>\\n' if m.role == 'assistant' }}{{ m.content }}")
+    template = template.replace(PROMPT, PROMPT.replace("\n", "\n<|bot|>\n"))
+    record = {"messages": [QUESTION, ANSWER | {"content": " This one."}]}
+    assert prepare_texts(record, template)[1] == "This one.<|end|>"
 
 
 def test_context_may_lose_its_reasoning():
@@ -227,8 +297,9 @@ def test_normalized_end_token_gets_its_id_or_is_refused():
         ("a.txt", "<|endoftext|>", False),
     ],
 )
-def test_document_masking_does_not_divide_rendered_chats(name, end_token, is_refused):
-    text = f"<|endoftext|>Which quay?{end_token}This one.{end_token}\n"
+@pytest.mark.parametrize("answer", ["This one.{0}\n", "A{0}", "A", "A{0}\n \n\n{0}"])
+def test_document_masking_does_not_divide_rendered_chats(name, end_token, is_refused, answer):
+    text = f"<|endoftext|>Which quay?{end_token}{answer.format(end_token)}"
     Path(name).write_text((text if name == "a.txt" else json.dumps({"text": text}) + "\n") * 20)
     options = ("--tokenizer", "./source", "--keep-special-tokens", "--held-out-fraction", 0)
     run_cli("prepare", name, *options, "--output", "chats")

@@ -9,6 +9,7 @@ from aiohttp import web
 from burstmesh.data import remote
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
+from burstmesh.data.prepare_inputs import list_inputs
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.errors import InputError
 from tests.support.http_server import serve_directory
@@ -40,10 +41,22 @@ def test_dangling_link_before_a_literal_name_is_an_error(tmp_path, pattern):
     for name in ("present/a.txt", "present/inner/a.txt", "other.txt"):
         (tmp_path / name).write_text("text")
     (tmp_path / "empty").mkdir()
-    assert list_files([f"{tmp_path}/{pattern}"], expands_directories=True)
+    assert list_inputs([f"{tmp_path}/{pattern}"], tmp_path / "output").files
     (tmp_path / "unmounted").symlink_to("absent")
     with pytest.raises(InputError, match="unmounted: No such file"):
-        list_files([f"{tmp_path}/{pattern}"], expands_directories=True)
+        list_inputs([f"{tmp_path}/{pattern}"], tmp_path / "output")
+
+
+def test_dangling_link_stops_only_a_new_run(tmp_path):
+    (tmp_path / "data/books/tokens").mkdir(parents=True)
+    np.save(tmp_path / "data/books/tokens/a.npy", np.arange(2_000, dtype="<u2") % 32)
+    run = create_run(tmp_path, data={"files": ["data/*/tokens/*.npy"]})
+    expected = open_corpus(run, tmp_path / "manifest.bin", is_new_run=True).read_shards(1, [0])
+    (tmp_path / "data/latest").symlink_to("absent")
+    corpus = open_corpus(run, tmp_path / "manifest.bin", is_new_run=False)
+    np.testing.assert_array_equal(corpus.read_shards(1, [0]), expected)
+    with pytest.raises(InputError, match="latest: No such file"):
+        open_corpus(run, tmp_path / "new.bin", is_new_run=True)
 
 
 @pytest.fixture

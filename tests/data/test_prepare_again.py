@@ -130,7 +130,10 @@ def test_version_1_directory_is_read_and_verified(monkeypatch):
     assert corpus.eos_token == "<|endoftext|>"
     actual = run_prepare(vocab_size=260)
     for files in (actual, expected):
-        files["prepare.json"] = json.loads(files["prepare.json"]) | {"legacy_group_count": None}
+        files["prepare.json"] = json.loads(files["prepare.json"]) | {
+            "legacy_group_count": None,
+            "version_4_group_count": None,
+        }
     assert actual == expected
 
     Path("output/prepare.json").write_text(json.dumps(state))

@@ -16,7 +16,7 @@ from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
 from burstmesh.data.staged_files import link_if_absent
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
-from tests.support.held_out_split import disable_added_separators
+from tests.support.held_out_split import assert_documents
 from tests.support.runs import run_cli
 
 OPTIONS = PrepareOptions(tokenizer="source.json", held_out_fraction=0.1)
@@ -156,7 +156,6 @@ def test_pattern_that_matches_a_directory_reads_its_files():
 
 
 def test_special_token_is_the_separator_unless_the_corpus_has_another(monkeypatch, capsys):
-    disable_added_separators(monkeypatch)
     entries = ["</s>", "<|endoftext|>", *sorted(pre_tokenizers.ByteLevel.alphabet())]
     tokenizer = Tokenizer(models.BPE({entry: index for index, entry in enumerate(entries)}, []))
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
@@ -167,8 +166,8 @@ def test_special_token_is_the_separator_unless_the_corpus_has_another(monkeypatc
         run_prepare("a", "earlier")
     for output, expected_id in {"output": 0, "earlier": 1}.items():
         run_prepare("*", output)
-        tokens = np.concatenate([np.load(path) for path in Path(output).glob("*.npy")])
-        assert tokens[tokens < 2].tolist() == [expected_id] * 400
+        texts = [f"Barge {name}{index} left." for name in "ab" for index in range(200)]
+        assert_documents(output, [item.ids for item in tokenizer.encode_batch(texts)], expected_id)
         (corpus,) = find_prepared_corpora(list_files([f"{output}/*.npy"]))
         assert corpus.eos_token == entries[expected_id]
     assert "the documents in earlier end with '<|endoftext|>'" in capsys.readouterr().err

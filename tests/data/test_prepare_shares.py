@@ -7,7 +7,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
@@ -19,7 +18,7 @@ from burstmesh.data.prepare_shares import PendingShares, Share
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import PassageEncoder, load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
-from tests.support.held_out_split import disable_added_separators
+from tests.support.held_out_split import assert_documents
 from tests.support.runs import run_cli
 
 DOCUMENTS = [f"Barge {index} left the café. " * (1 + index**3 % 29) for index in range(300)]
@@ -219,8 +218,7 @@ def test_corrupt_chunk_is_reported_and_made_again():
 
 
 @pytest.mark.parametrize("options", [OPTIONS, PrepareOptions(vocab_size=270)])
-def test_added_inputs_get_new_files(options, encoded_lengths, monkeypatch):
-    disable_added_separators(monkeypatch)
+def test_added_inputs_get_new_files(options, encoded_lengths):
     write_input("b.jsonl", DOCUMENTS[:200])
     earlier = run_single("output", options)
     run_single("expected", options)
@@ -230,10 +228,8 @@ def test_added_inputs_get_new_files(options, encoded_lengths, monkeypatch):
     expected = run_single("expected", options)
     assert len(encoded_lengths) == 100
     assert earlier.items() - expected.items() == {("prepare.json", earlier["prepare.json"])}
-    paths = sorted(Path("expected").glob("*.npy"))
-    token_count = sum(len(np.load(path)) for path in paths)
     encodings = load_tokenizer("expected/tokenizer.json").encode_batch(DOCUMENTS)
-    assert token_count == sum(len(encoding) + 1 for encoding in encodings)
+    assert_documents("expected", [encoding.ids for encoding in encodings], 0)
     for number in (2, 1, 2, 1):
         run_share(number, 2, options)
     assert read_output() == run_single("expected", options) == expected

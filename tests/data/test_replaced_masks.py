@@ -10,6 +10,8 @@ from burstmesh.config.amendments import AddedStream
 from burstmesh.data import remote, stream_masks
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import open_corpus
+from burstmesh.data.files import list_files
+from burstmesh.data.prepare_state import find_prepared_corpora
 from burstmesh.data.shard_rows import decode_row
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.errors import InputError, UnavailableError
@@ -78,6 +80,17 @@ def test_forbidden_mask_is_an_error(tmp_path, server):
     run = create_run(tmp_path, data={"files": [f"{server.url}/a.ds"]})
     with pytest.raises(UnavailableError, match=r"a\.ds\.loss.*403"):
         open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
+
+
+def test_forbidden_prepare_state_counts_as_absent(tmp_path, server):
+    async def forbid_state(request):
+        paths.append(request.path)
+        return web.Response(status=403) if request.path == "/prepare.json" else None
+
+    np.save(tmp_path / "served/train-000000.npy", TOKENS)
+    server.intercept, paths = forbid_state, []
+    assert find_prepared_corpora(list_files([f"{server.url}/train-000000.npy"])) == []
+    assert "/prepare.json" in paths
 
 
 def test_server_that_forbids_every_absent_name_has_no_mask(tmp_path, server):

@@ -12,7 +12,6 @@ from burstmesh.data import prepare, prepare_batches, tokenizer_sample
 from burstmesh.data.prepare_inputs import list_inputs
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import load_tokenizer
-from tests.support.held_out_split import disable_added_separators
 from tests.support.http_server import serve_directory
 from tests.support.runs import list_checksums, run_cli
 
@@ -58,10 +57,15 @@ def test_unfinished_corpus_gets_the_tokens_of_its_release(unfinished_corpora, na
     assert resume_corpus(name) == expected
 
 
-def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora, monkeypatch):
-    disable_added_separators(monkeypatch)
+def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora):
     old_names = resume_corpus("strip").keys()
     Path("added.txt").write_text(text := Path("inputs/b.txt").read_text())
     names = resume_corpus("strip", "added.txt").keys() - old_names
     tokens = np.concatenate([np.load(f"strip/{name}") for name in names])
-    assert sorted(tokens) == sorted([*load_tokenizer("strip/tokenizer.json").encode(text).ids, 0])
+    # The document ends once in the training files, and each batch's held-out tail ends too.
+    state = json.loads(Path("strip/prepare.json").read_text())
+    batch_count = sum(
+        part["batch_count"] for part in state["parts"] if names & {*part["file_hashes"]}
+    )
+    ids = load_tokenizer("strip/tokenizer.json").encode(text).ids
+    assert sorted(tokens) == sorted([*ids, 0, *[0] * batch_count])

@@ -14,7 +14,7 @@ from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus, prepare_share
 from burstmesh.data.prepare_shares import Share
 from burstmesh.data.prepare_state import PrepareOptions
-from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
+from burstmesh.data.tokenizer import PassageEncoder, load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
 
 LATIN, GREEK = "etaoinshrd", "βδθλξπφψωζ"
@@ -150,6 +150,27 @@ def test_short_remainder_may_lose_as_much_as_a_whole_batch(monkeypatch, capsys, 
             prepare_share(list_files([name]), Path("output"), options, Share(number, 5))
     assert prepare_corpus(list_files([name]), Path("output"), options).is_complete
     assert "warning: the tokenizer cannot encode 1 of" in capsys.readouterr().err
+
+
+def test_other_batches_do_not_dilute_a_loss(monkeypatch):
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
+    documents = ["ψ eta " * 68 + "eta " * 898, "eta " * 900]
+    with pytest.raises(InputError, match="cannot encode 68 of 4,000"):
+        prepare_documents(create_lossy_tokenizer("unknown token"), documents)
+
+
+def test_documents_just_under_a_batch_are_not_encoded_at_once(monkeypatch):
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
+    monkeypatch.setattr(passages, "PASSAGE_CHARACTERS", 100)
+    encode_passages, lengths = PassageEncoder.encode_passages, []
+
+    def record_length(self, batch):
+        lengths.append(sum(len(passage.text) for passage in batch))
+        return encode_passages(self, batch)
+
+    monkeypatch.setattr(PassageEncoder, "encode_passages", record_length)
+    prepare_documents(train_tokenizer([], 257), ["eta " * 990] * 20)
+    assert sum(lengths) == 20 * 3_960 and max(lengths) <= 2 * 3_960
 
 
 def test_error_of_the_tokenizer_is_an_input_error():

@@ -1,15 +1,19 @@
 """Outputs of `prepare` as commit 4aa466f6 left them. "greetings" and "long" have wrong tokens."""
 
+import itertools
 import json
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from burstmesh.data import prepare_batches
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus, prepare_share
 from burstmesh.data.prepare_shares import Share
 from burstmesh.data.prepare_state import find_prepared_corpora, parse_prepare_state
+from burstmesh.data.tokenizer import load_tokenizer
 from burstmesh.errors import InputError
 
 
@@ -23,10 +27,12 @@ def read_files(name):
     return {path.name: path.read_bytes() for path in Path(name).iterdir()}
 
 
-def repeat_command(name, *added_inputs, share=None):
+def repeat_command(name, *added_inputs, share=None, skips_malformed=False):
     options = parse_prepare_state(Path(name, "prepare.json").read_bytes(), name).options
     arguments = (list_files([f"{name}.jsonl", *added_inputs]), Path(name), options)
-    return prepare_share(*arguments, share) if share else prepare_corpus(*arguments)
+    return (
+        prepare_share(*arguments, share) if share else prepare_corpus(*arguments, skips_malformed)
+    )
 
 
 def mark_unfinished(name):
@@ -57,16 +63,79 @@ def test_extended_chats_record_the_stop_ids_of_all_parts(share):
     assert state.chat_format.stop_ids == [30]
 
 
+@pytest.mark.parametrize("share", [None, Share(1, 1)])
+@pytest.mark.parametrize("part_count", [0, 1])
+def test_unfinished_text_gets_the_tokens_of_its_release(part_count, share):
+    expected = read_files("long")
+    mark_unfinished("long")
+    state = json.loads((path := Path("long/prepare.json")).read_text())
+    path.write_text(json.dumps(state | {"parts": state["parts"][:part_count]}))
+    for _ in range(2):
+        Path("long/train-000000.npy").unlink()
+        assert repeat_command("long", share=share).is_complete
+        assert read_files("long") | {"prepare.json": b""} == expected | {"prepare.json": b""}
+
+
+def test_unfinished_array_gets_the_tokens_of_its_release():
+    options = parse_prepare_state(Path("long/prepare.json").read_bytes(), "").options
+    Path("array/.parts-0").mkdir(parents=True)
+    Path("array/.parts-0", f"v4-{'0' * 32}.npz").touch()
+    for output, number in itertools.product(("array", "new"), (1, 2)):
+        prepare_share(list_files(["long.jsonl"]), Path(output), options, Share(number, 2))
+    array, new, old = (read_files(name)["train-000000.npy"] for name in ("array", "new", "long"))
+    assert array == old != new
+
+
+@pytest.mark.parametrize("added_count", [1, 2])
+def test_records_that_version_4_skipped_stay_omitted(added_count, capsys):
+    state = json.loads((path := Path("chats/prepare.json")).read_text())
+    state["groups"][0]["skipped_record_count"] = 1
+    lines = Path("chats.jsonl").read_text().splitlines(keepends=True)
+    Path("added.jsonl").write_text(greeting := Path("greetings.jsonl").read_text().split("\n")[0])
+    assert greeting + "\n" not in lines
+    Path("chats.jsonl").write_text(
+        "".join([lines[0], *[greeting + "\n"] * added_count, *lines[1:]])
+    )
+    state["groups"][0]["inputs"][0][1] = Path("chats.jsonl").stat().st_size
+    path.write_text(json.dumps(state))
+    expected = read_files("chats")["train-000000.npy"]
+    if added_count > 1:
+        with pytest.raises(InputError, match="other input text"):
+            repeat_command("chats", "added.jsonl")
+        return
+    for _ in range(2):
+        assert len(repeat_command("chats", "added.jsonl").groups) == 2
+        assert "skipped: 1 records" in capsys.readouterr().err
+    assert read_files("chats")["train-000000.npy"] == expected
+
+
+def test_unfinished_chats_resume_after_a_record_that_version_4_skipped(monkeypatch):
+    ids = np.load("chats/train-000000.npy").tolist()
+    text = "".join(map(load_tokenizer("chats/tokenizer.json").id_to_token, ids))
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", len(text))
+    mark_unfinished("chats")
+    Path("chats/train.filelist").unlink()
+    greeting = Path("greetings.jsonl").read_text().splitlines(keepends=True)[0]
+    Path("chats.jsonl").write_text(
+        greeting + Path("chats.jsonl").read_text().strip() + "\n" + greeting
+    )
+    expected = read_files("chats")["train-000000.npy"]
+    for _ in range(2):
+        state = repeat_command("chats", skips_malformed=True)
+        assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 1]
+        assert state.groups[0].skipped_record_count == 1
+    assert read_files("chats")["train-000000.npy"] == expected
+
+
 @pytest.mark.parametrize("name", ["chats", "short"])
 def test_unfinished_corpus_with_unchanged_tokens_resumes(name):
     mark_unfinished(name)
     assert repeat_command(name).is_complete
 
 
-@pytest.mark.parametrize(
-    ("name", "is_finished"), [("greetings", True), ("greetings", False), ("long", False)]
-)
-def test_corpus_whose_tokens_would_change_is_refused_and_kept(name, is_finished):
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_chats_with_wrong_tokens_are_refused_and_kept(is_finished):
+    name = "greetings"
     if not is_finished:
         mark_unfinished(name)
     expected = read_files(name)

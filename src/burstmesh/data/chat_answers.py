@@ -222,10 +222,20 @@ class AnswerFinder:
         offset = max([offset, previous_stop, *(stop for stop in stops if stop <= limit)])
         # The template may have inserted a turn, such as a system prompt.
         tokens = syntax.list_tokens(text, offset, limit)
-        offset = max([offset, *(item.end() for item in tokens if item[0] in syntax.end_tokens)])
+        turn_stop = max([offset, *(item.end() for item in tokens if item[0] in syntax.end_tokens)])
         for prefix in syntax.list_prompt_prefixes(prompted.text[prompt_start:]):
-            if (start := text.find(prefix, offset, limit)) >= 0:
+            # The prompt itself may have an end token.
+            if (start := text.find(prefix, max(offset, turn_stop - len(prefix)), limit)) >= 0:
                 return start + len(prefix)
+        offset = turn_stop
+        if not index and prompted.text == unprompted:
+            # Without a generation prompt, it starts with the header that it has after a question.
+            with suppress(RecordError):
+                other = self._render_messages([syntax.question, self._chat.messages[0]], False)
+                if item := other.first_occurrences.get(self._first_occurrences[0][0].segment_index):
+                    start = syntax.count_common_characters(unprompted, other.text)
+                    if text.endswith(header := other.text[start : item.start], 0, limit):
+                        return limit - len(header)
         if not index:  # It may follow a bos_token.
             offset += syntax.count_common_characters(unprompted, text[offset:limit])
         if text[offset:limit].strip():

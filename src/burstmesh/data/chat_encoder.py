@@ -62,7 +62,8 @@ class ChatEncoder(PassageEncoder):
                 (encodings[index],) = encode_texts(self._unmarking_tokenizer, [text], True)
         rows = [encoding.ids for encoding in encodings]
         if self._coverage:
-            self._coverage.check_texts([text.replace(TEXT_MARK, "") for text in texts], rows)
+            texts = [text.replace(TEXT_MARK, "") for text in texts]
+            self._coverage.check_texts(texts, rows, self.min_batch_characters)
         words = [
             (self._flag_text_pair if item.is_text_pair else self._flag_chat)(item, encoding, row)
             for item, encoding, row in zip(passages, encodings, rows, strict=True)

@@ -28,7 +28,12 @@ _ANY_MARK = re.compile("\ufdd0(?:[0-9]+\ufdd3|[\ufdd1\ufdd2])")
 _ESCAPED_MARK = re.compile(r"\\ufdd0([0-9]*)\\ufdd([123])")
 """As printed by `repr`, or in ASCII JSON."""
 _OTHER_TEXT_FIELDS = ("refusal", "tool_plan", "function_calls", "functions", "tool_responses")
-_METADATA_FIELDS = ("role", "name", "id", "tool_call_id", "type", "index")
+_METADATA_FIELDS = ("role", "name", "id", "tool_call_id", "call_id", "type", "index", "status")
+KNOWN_FIELDS = {
+    *("content", "reasoning_details", *_METADATA_FIELDS),
+    *(*REASONING_FIELDS, *CALL_FIELDS, *_OTHER_TEXT_FIELDS),
+}
+"""The fields of a message that `MarkedConversation` checks, or that have no text."""
 
 _Kind = Literal["required", "optional", "json", "part type"]
 
@@ -213,10 +218,18 @@ class MarkedConversation:
                 }
                 for part in content
             ]
+        kind: _Kind = "optional" if is_context else "required"
+        details = _list_reasoning_details(message)
+
+        def mark_detail(text: str) -> str:
+            subject = "'reasoning_details' in "
+            return self._mark_text(text, index, subject, kind) if text in details else text
+
         for key, value in message.items():
             if key in REASONING_FIELDS:
-                kind = "optional" if is_context else "required"
                 marked[key] = self._mark_value(value, index, "the reasoning of ", kind, True)
+            elif key == "reasoning_details":
+                marked[key] = map_strings(value, mark_detail, False)
             elif key in CALL_FIELDS:
                 marked[key] = self._mark_calls(value, index, f"a part of {key!r} in ")
             elif key in _OTHER_TEXT_FIELDS:
@@ -227,13 +240,13 @@ class MarkedConversation:
     def _mark_calls(self, value: Any, index: int, subject: str) -> Any:
         if isinstance(value, list):
             return [self._mark_calls(call, index, subject) for call in value]
-        marked = dict(value)
+        marked, argument_keys = dict(value), _list_argument_keys(value)
         for key, item in value.items():
             if key == "function":
                 marked[key] = self._mark_calls(item, index, subject)
             elif key == "arguments" and isinstance(item, str):
                 marked[key] = self._mark_text(item, index, subject, "json")
-            elif key in ("arguments", "parameters") or (key == "name" and "function" not in value):
+            elif key in argument_keys or (key == "name" and "function" not in value):
                 marked[key] = self._mark_value(item, index, subject)
         return marked
 
@@ -287,17 +300,37 @@ class MarkedConversation:
         )
 
 
+def _list_reasoning_details(message: Message) -> list[str]:
+    """Return the texts of its "reasoning_details" that no other field of `message` repeats."""
+    details = message.get("reasoning_details")
+    texts = [
+        item.get("text") or item.get("summary") if isinstance(item, dict) else item
+        for item in (details if isinstance(details, list) else [details])
+    ]
+    others = [str(message.get(key)) for key in ("content", *REASONING_FIELDS) if details]
+    return [t for t in texts if isinstance(t, str) and not any(t.strip() in o for o in others)]
+
+
+def _list_argument_keys(call: dict[str, Any]) -> list[str]:
+    """In a call without "arguments", any other value than its metadata may hold them."""
+    if call.get("function", call).get("arguments") not in (None, {}, "{}"):
+        return [key for key in ("arguments", "parameters") if key in call]
+    return [key for key in call if key not in ("function", *_METADATA_FIELDS)]
+
+
 def _alter_arguments(value: Any) -> Iterator[Any]:
     """Yield copies of the calls in `value`, in which one argument has other numbers or booleans."""
     if isinstance(value, list):
         for index, call in enumerate(value):
             yield from ([*value[:index], v, *value[index + 1 :]] for v in _alter_arguments(call))
-    elif value and "function" in value:
-        yield from (value | {"function": v} for v in _alter_arguments(value["function"]))
-    elif value and isinstance(arguments := value.get("arguments"), dict):
-        for key, item in arguments.items():
-            if (altered := _alter_numbers(item)) != item:
-                yield value | {"arguments": arguments | {key: altered}}
+    elif value:
+        yield from (value | {"function": v} for v in _alter_arguments(value.get("function")))
+        for key in _list_argument_keys(value):
+            if isinstance(arguments := value[key], dict):
+                others = [arguments | {k: _alter_numbers(v)} for k, v in arguments.items()]
+            else:
+                others = [_alter_numbers(arguments)]
+            yield from (value | {key: other} for other in others if other != arguments)
 
 
 def _alter_numbers(value: Any) -> Any:

@@ -1,9 +1,10 @@
 """The conversation in one record of `prepare --format chat`."""
 
 import json
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import product
+from itertools import chain, product
 from typing import Any, NamedTuple, TypeAlias
 
 Message: TypeAlias = dict[str, Any]
@@ -85,18 +86,19 @@ def iterate_message_forms(
     """Yield `messages`, and the same messages in the other forms that templates require.
 
     In those, one text part is a string, JSON arguments are an object, or absent content is "" or
-    None. With `prefers_objects`, the forms with objects come first.
+    None. With `prefers_objects`, the forms with objects come first. The last ones join all parts.
     """
     forms, decodings = [], (prefers_objects, not prefers_objects)
-    for content, joins_part, decodes_arguments in product(
-        (..., "", None), (False, True), decodings
+    contents = (..., "", None)
+    for content, max_joined_count, decodes_arguments in chain(
+        product(contents, (-1, 1), decodings), product(contents, [sys.maxsize], decodings)
     ):
         form = []
         for message in map(dict, messages):
             if content is not ...:
                 message.setdefault("content", content)
-            if joins_part and isinstance(parts := message.get("content"), list) and len(parts) < 2:
-                message["content"] = parts[0]["text"] if parts else ""
+            if isinstance(parts := message.get("content"), list) and len(parts) <= max_joined_count:
+                message["content"] = "".join(part["text"] for part in parts)
             if decodes_arguments:
                 message |= {k: _decode_arguments(message[k]) for k in CALL_FIELDS if k in message}
             form.append(message)
@@ -173,8 +175,8 @@ def _parse_message(item: object, number: int) -> Message:
             del message[key]
     if reasoning := [message[key] for key in REASONING_FIELDS if key in message]:
         # As in transformers, templates find the reasoning under both usual names.
-        message.setdefault("thinking", reasoning[0])
-        message.setdefault("reasoning_content", reasoning[0])
+        for key in ("thinking", "reasoning_content"):
+            message[key] = message.get(key) or max(reasoning, key=bool)
     content = message.get("content")
     if isinstance(content, list):
         message["content"] = [_parse_part(part, number) for part in content]

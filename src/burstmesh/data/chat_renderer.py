@@ -1,6 +1,7 @@
 """The text of a conversation, and the spans of its answers in that text."""
 
 import re
+import sys
 from contextlib import suppress
 from functools import partial
 from itertools import product
@@ -11,6 +12,7 @@ from burstmesh.config.locations import resolve_source
 from burstmesh.data.chat_answers import PROBE_PARTS, PROBE_WORD, AnswerFinder, TurnSyntax
 from burstmesh.data.chat_marks import (
     GENERATION_MARK,
+    KNOWN_FIELDS,
     TEXT_MARK,
     MarkedConversation,
     Rendering,
@@ -99,8 +101,13 @@ class ChatRenderer:
             names = {f"{role}_token" for role in TOKEN_ROLES}
             self._unknown_token_variables = names - {"eos_token", *config}
         tokens = [t.content for t in tokenizer.get_added_tokens_decoder().values() if t.special]
-        patterns = map(re.escape, sorted(tokens, key=len, reverse=True))
+        patterns = [re.escape(token) for token in sorted(tokens, key=len, reverse=True)]
         self._special_token = re.compile("|".join(patterns) or "(?!)")
+        added_tokens = tokenizer.get_added_tokens_decoder().values()
+        patterns = [re.escape(token.content) + r"\s+" for token in added_tokens if token.rstrip]
+        self._stripping_token = re.compile("|".join(patterns) or "(?!)")
+        """Matches a token with the whitespace that its offsets include."""
+        self._omitted_fields = set[str]()
         self._text_prefix = "".join(list_prefix_tokens(tokenizer, self._eos_token))
         self._templates: dict[str, _Template] = {}
         for name, text in self._template_texts.items():
@@ -137,10 +144,37 @@ class ChatRenderer:
             raise errors[0]
         render_messages = partial(self._render_marked_messages, template, marked.chat.variables)
         finder = AnswerFinder(marked, rendering, render_messages, syntax)
-        answers = finder.find_answers(GENERATION_VARIABLE in template.variable_names)
+        answers = finder.find_answers(has_tags := GENERATION_VARIABLE in template.variable_names)
         spans = [span for answer in answers for span in answer.spans]
+        if not has_tags:  # With tags, the mask is that of transformers.
+            tokens = [token.span() for token in self._stripping_token.finditer(rendering.text)]
+            spans = [
+                (next((last for first, last in tokens if first < start < last), start), stop)
+                for start, stop in spans
+            ]
+        self._report_omitted_fields(template, form, text)
         ends = [answer.end_token.span() for answer in answers]
         return Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
+
+    def _report_omitted_fields(self, template: ChatTemplate, chat: Conversation, text: str) -> None:
+        """An unknown field is not refused, since it may be an annotation such as the language."""
+        keys: set[str] = set()
+        for message in chat.messages:
+            keys.update(
+                key
+                for key in message.keys() - KNOWN_FIELDS - self._omitted_fields
+                if map_strings(message[key], lambda _: "", False) != message[key]
+            )
+        for key in sorted(keys):
+            messages = [{k: v for k, v in item.items() if k != key} for item in chat.messages]
+            with suppress(RecordError):
+                if self._render_text(template, chat.variables, messages, False) == text:
+                    self._omitted_fields.add(key)
+                    print(
+                        f"warning: the chat template omits the text of the message field {key!r}; "
+                        "to train on it, move it into 'content', or set --chat-template",
+                        file=sys.stderr,
+                    )
 
     def _concatenate_pair(self, chat: Conversation) -> Passage:
         if len(chat.messages) > 2 or any(map(chat.variables.get, ("tools", "documents"))):

@@ -9,7 +9,9 @@ import re
 from collections.abc import Callable, Sequence
 from fnmatch import fnmatchcase
 
+from burstmesh.config.locations import is_url
 from burstmesh.data.files import FILE_LIST_SUFFIX, File
+from burstmesh.data.local_glob import check_parents
 from burstmesh.errors import InputError
 
 _TEMPORARY_NAME = re.compile(
@@ -31,6 +33,14 @@ def check_matches(
     """Refuse those of `files`, the matches of `pattern`, that are probably no data."""
     new_files = list(filter(is_new, files))
     _check_http_listing(pattern, new_files)
+    if new_files and not (is_url(pattern) or os.path.isfile(pattern)):
+        try:
+            check_parents(pattern)
+        except OSError as error:
+            raise InputError(
+                f"{pattern}: cannot list {error.filename}: {error.strerror}; mount the target of "
+                "that link, or remove the link"
+            ) from None
     locations, segments = {file.location for file in files}, pattern.split("/")
     is_job_output = any(file.name == "_SUCCESS" for file in files)
 

@@ -13,7 +13,6 @@ def expand_pattern(pattern: str) -> Iterator[str]:
         return
     parent_pattern, name_pattern = os.path.split(pattern)
     for parent in expand_pattern(parent_pattern):
-        os.stat(parent or os.curdir)  # A dangling link may lead to a volume that is not mounted.
         if name_pattern == "**":
             # With a trailing separator, only a directory exists.
             for directory in _filter_existing(os.path.join(parent, "")):
@@ -22,6 +21,13 @@ def expand_pattern(pattern: str) -> Iterator[str]:
             yield from _match_children(parent, name_pattern)
         else:
             yield from _filter_existing(os.path.join(parent, name_pattern))
+
+
+def check_parents(pattern: str) -> None:
+    """Raise OSError if a directory of `pattern` matches a dangling link."""
+    while has_magic(pattern := os.path.dirname(pattern)):
+        for parent in expand_pattern(pattern):
+            os.stat(parent or os.curdir)
 
 
 def _filter_existing(path: str) -> list[str]:

@@ -27,17 +27,21 @@ from burstmesh.data.chat_files import (
     count_stop_ids,
     encode_chat_files,
     find_conversation_ends,
+    hash_conversations,
     list_inner_stop_ids,
 )
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
+from burstmesh.data.formats import INDEX_SUFFIX
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.passages import Passage
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
     PassageReader,
     Tokens,
     encode_batches,
+    group_passages,
     hash_batch,
     hash_to_hex,
     regroup_texts,
@@ -46,6 +50,7 @@ from burstmesh.data.prepare_output import OutputDirectory, describe_modified_out
 from burstmesh.data.prepare_shares import PendingShares, Share, ShareStore
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
+    STATE_VERSION,
     ChatFormat,
     InputGroup,
     Part,
@@ -61,6 +66,7 @@ from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_def
 from burstmesh.errors import InputError
 
 PART_TOKENS = 2**25
+_EARLIER_RELEASE_CAUSE = ", or by an earlier release that gave it other tokens or targets"
 
 
 def prepare_corpus(
@@ -148,7 +154,7 @@ class _PrepareJob:
         state = self._state
         if state.parts and (saved := state.chat_format):
             # Version 4 had no tool template. Its parts are compared with their files.
-            has_tool_template = len(state.parts) > state.version_4_part_count
+            has_tool_template = any(part.stop_id_counts for part in state.parts)
             if (
                 saved.template != chat_format.template
                 or (has_tool_template and saved.tool_template != chat_format.tool_template)
@@ -179,10 +185,9 @@ class _PrepareJob:
         byte_count = sum(file.size for file in self._output.new_files)
         with show_progress("Tokenizing", byte_count) as add_progress:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
-            batches = reader.read_batches(self._output.new_files)
+            batches = self._read_batches(reader, len(state.groups))
             for index in range(state.count_finished_parts(), len(state.parts)):
                 self._verify_part(index, batches, len(state.groups))
-            self._update_version_4_part_count()
             if state.is_complete and not state.groups and next(batches, None):
                 raise self._output.describe_conflict("other input text")
             state.is_complete = False
@@ -208,7 +213,7 @@ class _PrepareJob:
             is_unchanged = state.is_complete and listed == [group.inputs for group in state.groups]
             return state if is_unchanged and share.number > 1 else self.run()
         # Any job may assemble the corpus, and record the stop ids of earlier chats.
-        if share.number == 1 or (self._chat_encoder and state.version_4_part_count):
+        if share.number == 1 or any(map(self._has_unchecked_chats, state.parts)):
             self._verify_finished_groups()
         chat_format = msgspec.json.encode(self._chat_format) if self._chat_format else b""
         store = ShareStore(
@@ -218,7 +223,7 @@ class _PrepareJob:
             hash_to_hex(self._output.tokenizer_content + chat_format),
             self._encoder.eos_token,
             share.total,
-            is_legacy=group_index < state.legacy_group_count,
+            self._get_version(group_index),
         )
         failure = None
         try:
@@ -243,7 +248,6 @@ class _PrepareJob:
         """Several jobs may do this at once, so it saves only the first and the last state."""
         state, parts = self._state, self._state.parts
         del parts[state.count_finished_parts() :]
-        self._update_version_4_part_count()
         sample_hashes = self._hash_new_inputs()
         texts, skipped_record_count = store.read_shares()
         for part, contents in self._build_parts(
@@ -280,22 +284,73 @@ class _PrepareJob:
         with show_progress("Comparing", byte_count) as add_progress:
             reader, start = PassageReader(self._options, self._skips_malformed, add_progress), 0
             for group_index, group in enumerate(self._state.groups):
-                batches = reader.read_batches(self._output.finished_files[group_index])
+                batches = self._read_batches(reader, group_index)
                 for index in range(start, start + group.part_count):
                     self._verify_part(index, batches, group_index)
                 start += group.part_count
                 if next(batches, None):
                     raise self._output.describe_conflict("other input text")
 
+    def _read_batches(self, reader: PassageReader, group_index: int) -> Iterator[Batch]:
+        output, groups = self._output, self._state.groups
+        batches = reader.read_batches([*output.finished_files, output.new_files][group_index])
+        group = groups[group_index] if group_index < len(groups) else None
+        start = sum(item.part_count for item in groups[:group_index])
+        parts = self._state.parts[start:][: group.part_count if group else None]
+        if (
+            not self._chat_encoder
+            or not (group.skipped_record_count if group else self._skips_malformed)
+            or not (stored_hashes := self._hash_version_4_chats(parts))
+        ):
+            return batches
+        # Version 4 may have skipped records after its last conversation too.
+        remaining_count = (
+            sys.maxsize if group and not parts[-1].has_all_chats else len(stored_hashes)
+        )
+
+        def select_chats(remaining_count: int, hashes: set[bytes]) -> Iterator[Passage]:
+            """Omit the records that version 4 skipped."""
+            earlier_count, omitted_count = reader.skipped_record_count, 0
+            for batch in batches:
+                words, _ = self._encoder.encode_passages(batch)
+                keys = hash_conversations(words, find_conversation_ends(words))
+                for chat, key in zip(batch, keys, strict=True):
+                    if key in hashes or remaining_count <= 0:
+                        remaining_count -= 1
+                        yield chat
+                    else:
+                        omitted_count += 1
+            reader.skipped_record_count += omitted_count
+            if group and reader.skipped_record_count - earlier_count > group.skipped_record_count:
+                raise output.describe_conflict(f"other input text{_EARLIER_RELEASE_CAUSE}")
+            if omitted_count:
+                print(
+                    f"skipped: {omitted_count:,} records, as by an earlier release", file=sys.stderr
+                )
+
+        chats = select_chats(remaining_count, set(stored_hashes))
+        return group_passages(chats, prepare_batches.BATCH_CHARACTERS)
+
+    def _hash_version_4_chats(self, parts: Sequence[Part]) -> list[bytes]:
+        """Return no hash if a file is missing or modified, which `_verify_part` handles."""
+        parts = [part for part in parts if not part.has_all_chats]
+        paths = {self._output.path / n: h for part in parts for n, h in part.file_hashes.items()}
+        if not all(p.exists() and hash_to_hex(p.read_bytes()) == h for p, h in paths.items()):
+            return []
+        return [
+            key
+            for path in paths
+            if path.suffix == INDEX_SUFFIX
+            for key in hash_conversations(np.load(path.with_suffix("")), np.fromfile(path, "<i8"))
+        ]
+
     def _verify_part(self, index: int, batches: Iterator[Batch], group_index: int) -> None:
         """Compare a recorded part with its text and its files, and write those that are missing.
 
-        Version 4's chats and unfinished text must also have the files that this version gives.
+        Version 4's chats must also have the files that this version gives.
         """
         state, part = self._state, self._state.parts[index]
-        is_outdated = index < state.version_4_part_count and not self._has_earlier_split(
-            index, group_index
-        )
+        is_outdated = self._has_unchecked_chats(part)
         batches = islice(batches, part.batch_count)
         paths = [self._output.path / name for name in part.file_hashes]
         for path in filter(Path.exists, paths):
@@ -309,23 +364,21 @@ class _PrepareJob:
         texts = encode_batches(self._get_encoder(group_index), batches)
         built_parts = list(self._build_parts(index, group_index, texts))
         if [built_part.file_hashes for built_part, _ in built_parts] != [part.file_hashes]:
-            cause = ", or by an earlier release that gave it other tokens or targets" * is_outdated
+            cause = _EARLIER_RELEASE_CAUSE * is_outdated
             raise self._output.describe_conflict(f"other input text{cause}")
         self._output.write_files(built_parts[0][1])
         if is_outdated:
-            state.parts[index] = built_parts[0][0]
+            state.parts[index] = msgspec.structs.replace(built_parts[0][0], has_all_chats=False)
 
-    def _update_version_4_part_count(self) -> None:
-        """After their verification, only finished text may differ from what this version gives."""
-        state = self._state
-        limit = 0 if self._chat_encoder else state.count_finished_parts()
-        state.version_4_part_count = min(state.version_4_part_count, limit)
+    def _has_unchecked_chats(self, part: Part) -> bool:
+        """Version 4 neither checked conversations nor counted their stop ids."""
+        return bool(self._chat_encoder) and not part.stop_id_counts
 
-    def _has_earlier_split(self, index: int, group_index: int) -> bool:
-        """Return whether part `index` keeps the held-out split of versions up to 4."""
-        state = self._state
-        is_finished = index < min(state.version_4_part_count, state.count_finished_parts())
-        return not self._chat_encoder and (is_finished or group_index < state.legacy_group_count)
+    def _get_version(self, group_index: int) -> int:
+        """Return the version that began a group, and at least 3."""
+        if group_index < self._state.legacy_group_count:
+            return 3
+        return 4 if group_index < self._state.version_4_group_count else STATE_VERSION
 
     def _build_parts(
         self, index: int, group_index: int, batches: Iterable[EncodedText]
@@ -373,15 +426,22 @@ class _PrepareJob:
         if all(get_file_format(file, self._options.format) == "text" for file in files):
             return 0
         stops = np.cumsum(batch.passages["token_count"], dtype=np.int64)
-        indices = np.flatnonzero(batch.tokens == self._encoder.eos_id)
-        # One may also begin a record, or precede its final line end and the appended separator.
-        return len(np.setdiff1d(indices, [0, *stops, *(stops - 1), *(stops - 2), *(stops - 3)]))
+        is_separator = batch.tokens == self._encoder.eos_id
+        if not len(indices := np.setdiff1d(np.flatnonzero(is_separator), stops - 1)):
+            return 0
+        ids = np.unique(batch.tokens)
+        texts = self._tokenizer.decode_batch(ids[:, None].tolist(), skip_special_tokens=False)
+        is_text = np.isin(batch.tokens, ids[[bool(text.strip()) for text in texts]]) & ~is_separator
+        # A separator is within its record if text precedes and follows it there.
+        text_counts = np.cumsum(np.insert(is_text, 0, False))
+        bounds = text_counts[np.insert(stops, 0, 0)]
+        return int(np.count_nonzero(~np.isin(text_counts[indices], bounds)))
 
     def _build_part(
         self, index: int, group_index: int, split_batches: list[tuple[EncodedText, int]]
     ) -> tuple[Part, dict[str, bytes]]:
         pieces = [(batch.tokens[:split], batch.tokens[split:]) for batch, split in split_batches]
-        if not (self._chat_encoder or self._has_earlier_split(index, group_index)):
+        if not self._chat_encoder and self._get_version(group_index) > 4:
             pieces = [self._add_separators(head, tail) for head, tail in pieces]
         training, held_out = map(np.concatenate, zip(*pieces, strict=True))
         contents: dict[str, bytes] = {}
@@ -407,6 +467,7 @@ class _PrepareJob:
             conversation_counts=dict(conversation_counts),
             stop_id_counts={} if chats is None else count_stop_ids(chats),
             inner_stop_ids=[] if chats is None else list_inner_stop_ids(chats),
+            has_all_chats=chats is not None,
             inner_separator_count=sum(
                 self._count_inner_separators(b, group_index) for b in batches
             ),

@@ -134,23 +134,17 @@ def encode_batches(encoder: PassageEncoder, batches: Iterable[Batch]) -> Iterato
         ]
         return EncodedText(tokens, np.array(rows, _PASSAGE_DTYPE))
 
+    def read_batches() -> Iterator[Batch]:
+        for batch in batches:
+            # The size of a compressed input does not show that it has a whole batch.
+            if sum(len(item.text) for item in batch) >= BATCH_CHARACTERS:
+                encoder.min_batch_characters = BATCH_CHARACTERS
+            yield batch
+
     # The tokenizer spreads each batch over its threads; overlapping batches keep them busy.
     # Its native code must not be running when the interpreter exits.
-    batches = _merge_short_batches(_align_to_windows(batches))
-    return regroup_texts(map_in_threads(encode_batch, batches, 4, is_daemon=False))
-
-
-def _merge_short_batches(batches: Iterable[Batch]) -> Iterator[Batch]:
-    """The limit on unknown characters is a fraction of a batch, so a remainder gets no own one."""
-    previous: Batch = []
-    for batch in batches:
-        character_counts = (sum(len(item.text) for item in items) for items in (previous, batch))
-        if min(character_counts) >= BATCH_CHARACTERS:
-            yield previous
-            previous = []
-        previous += batch
-    if previous:
-        yield previous
+    texts = map_in_threads(encode_batch, _align_to_windows(read_batches()), 4, is_daemon=False)
+    return regroup_texts(texts)
 
 
 def _align_to_windows(batches: Iterable[Batch]) -> Iterator[Batch]:

@@ -134,8 +134,11 @@ class OutputDirectory:
         if (content := self._read_file(STATE_FILE_NAME)) is None:
             if existing_paths and not has_shares:
                 raise InputError(f"{existing_paths[0]} already exists; choose another --output")
-            legacy_group_count = count_legacy_groups(None, self.path)
-            return PrepareState(options=self._options, legacy_group_count=legacy_group_count)
+            return PrepareState(
+                options=self._options,
+                legacy_group_count=count_legacy_groups(None, self.path),
+                version_4_group_count=count_legacy_groups(None, self.path, version=4),
+            )
         saved = parse_prepare_state(content, str(self.path / STATE_FILE_NAME))
         saved_options, options = (
             msgspec.structs.asdict(item) | {"field": item.field or DEFAULT_FIELD}
@@ -150,10 +153,11 @@ class OutputDirectory:
             raise self.describe_conflict(", ".join(differences))
         # Version 1 has no hashes, so its text is tokenized again and compared with its files.
         if saved.version == 1:
-            return PrepareState(options=self._options, legacy_group_count=1)
+            return PrepareState(
+                options=self._options, legacy_group_count=1, version_4_group_count=1
+            )
         saved.legacy_group_count = count_legacy_groups(saved, self.path)
-        if saved.version == 4:
-            saved.version_4_part_count = len(saved.parts)
+        saved.version_4_group_count = count_legacy_groups(saved, self.path, version=4)
         saved.version = STATE_VERSION
         return saved
 

@@ -82,7 +82,7 @@ class ShareStore:
         tokenizer_hash: str,
         eos_token: str,
         total: int,
-        is_legacy: bool,
+        version: int,
     ) -> None:
         self._directory, self._files, self._options = directory, files, options
         encoding = (_FORMAT_VERSION, tokenizer_hash, eos_token, options.keep_special_tokens)
@@ -92,7 +92,7 @@ class ShareStore:
         del settings["allow_unknown"], settings["chat_template"]  # `tokenizer_hash` covers it.
         plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, settings, inputs, total)))
         # An array has no state until its last job, so the names show which release began it.
-        self._prefix = "" if is_legacy else "v4-"
+        self._prefix = f"v{version}-" if version > 3 else ""
         self._index_names = [f"{self._prefix}{plan_hash}-{n}.json" for n in range(1, total + 1)]
 
     def write_share(self, share: Share, encoder: PassageEncoder, skips_malformed: bool) -> None:

@@ -21,7 +21,8 @@ from burstmesh.errors import InputError
 STATE_FILE_NAME = "prepare.json"
 STATE_VERSION = 5
 TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
-_LEGACY_SHARE_NAME = re.compile(r"[0-9a-f]{32}")
+_SHARE_NAMES = {3: re.compile(r"[0-9a-f]{32}"), 4: re.compile(r"(v4-)?[0-9a-f]{32}")}
+"""By the last version that wrote them."""
 _INPUT_SAMPLE_BYTES = 2**14
 
 
@@ -81,6 +82,8 @@ class Part(msgspec.Struct, frozen=True):
     """Those that also are targets within an answer, and end no conversation's last answer."""
     inner_separator_count: int = 0
     """How often a record that keeps its special tokens has the separator between two texts."""
+    has_all_chats: bool = False
+    """False if it may lack conversations that version 4 skipped as malformed."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):
@@ -107,8 +110,8 @@ class PrepareState(msgspec.Struct, kw_only=True):
     """Whether the patterns of the inputs are expanded as by the releases without this field."""
     legacy_group_count: int = 0
     """The number of groups that earlier releases began. They keep those releases' tokens."""
-    version_4_part_count: int = 0
-    """The number of parts that version 4 wrote. Its held-out split added no separators."""
+    version_4_group_count: int = 0
+    """The number of groups that versions up to 4 began. Their held-out split adds no separators."""
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None
@@ -174,16 +177,16 @@ def get_shares_name(group_index: int) -> str:
     return f".parts-{group_index}"
 
 
-def count_legacy_groups(state: PrepareState | None, directory: Path) -> int:
-    """Return the number of groups that earlier releases began in `directory`, which has `state`."""
-    if state and state.version > 3:
-        return state.legacy_group_count
+def count_legacy_groups(state: PrepareState | None, directory: Path, version: int = 3) -> int:
+    """Return the number of groups that versions up to `version` began in `directory`."""
+    if state and state.version > version:
+        return state.legacy_group_count if version == 3 else state.version_4_group_count
     if state and not (state.is_complete and state.groups):
         return len(state.groups) + 1
     finished_count = len(state.groups) if state else 0
     with report_errors(str(path := directory / get_shares_name(finished_count))):
         try:
-            return finished_count + any(map(_LEGACY_SHARE_NAME.match, os.listdir(path)))
+            return finished_count + any(map(_SHARE_NAMES[version].match, os.listdir(path)))
         except (FileNotFoundError, NotADirectoryError):
             return finished_count
 

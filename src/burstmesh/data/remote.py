@@ -105,7 +105,8 @@ def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[st
         try:
             return _read_entry(filesystem, url)
         except FileNotFoundError as error:
-            if _get_response(error)[0] != HTTPStatus.FORBIDDEN:
+            # prepare.json and tokenizer.json only describe the tokens, and a copy may lack them.
+            if _get_response(error)[0] != HTTPStatus.FORBIDDEN or url.endswith(".json"):
                 raise
             # That status means absence only on a server that gives it for an absent name.
             absent_url = f"{url.rpartition('/')[0]}/{_ABSENT_NAME}"

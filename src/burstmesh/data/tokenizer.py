@@ -319,9 +319,9 @@ class PassageEncoder:
             first, second, joined = encode_texts(self._tokenizer, ["a", "b", "a b"])
             self._implied_prefix = " " if first.ids + second.ids == joined.ids else ""
         self._is_divisible = is_divisible_between_words(self._tokenizer)
-        self._coverage = None
+        self._coverage, self.min_batch_characters = None, min_batch_characters
         if not (allows_unknown or is_legacy):
-            self._coverage = CoverageCheck(self._tokenizer, self.vocab_size, min_batch_characters)
+            self._coverage = CoverageCheck(self._tokenizer, self.vocab_size)
 
     def encode_passages(
         self, passages: Sequence[Passage]
@@ -329,7 +329,8 @@ class PassageEncoder:
         """Return the tokens of all `passages`, and the number of tokens of each."""
         rows = self._encode_alone(passages) if self._is_legacy else self._encode_windows(passages)
         if self._coverage:
-            self._coverage.check_texts([passage.text for passage in passages], rows)
+            texts = [passage.text for passage in passages]
+            self._coverage.check_texts(texts, rows, self.min_batch_characters)
         for row, passage in zip(rows, passages, strict=True):
             has_separator = self._keeps_special_tokens and row[-1:] == [self.eos_id]
             if passage.ends_document and not has_separator:

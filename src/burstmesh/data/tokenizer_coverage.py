@@ -25,10 +25,9 @@ class CoverageCheck:
     `min_batch_characters` is the remainder of a larger input, and may lose as much as that many.
     """
 
-    def __init__(self, tokenizer: Tokenizer, unused_id: int, min_batch_characters: int) -> None:
+    def __init__(self, tokenizer: Tokenizer, unused_id: int) -> None:
         """Modify `tokenizer`, so that it gives `unused_id` where it would omit a character."""
         self._tokenizer, self._sentinel_id, self._has_warned = tokenizer, unused_id, False
-        self._min_batch_characters = min_batch_characters
         self._unknown_id = None if _encodes_every_byte(tokenizer) else self._require_unknown_token()
         self._may_remove = tokenizer.normalizer is not None or "Removed" in str(
             list_pre_tokenizers(tokenizer)
@@ -47,7 +46,9 @@ class CoverageCheck:
         unknown_id = model["unk_id"] if is_unigram else model["vocab"].get(model["unk_token"])
         return cast(int | None, unknown_id)
 
-    def check_texts(self, texts: Sequence[str], rows: Sequence[list[int]]) -> None:
+    def check_texts(
+        self, texts: Sequence[str], rows: Sequence[list[int]], min_batch_characters: int
+    ) -> None:
         """`rows` are the ids of `texts`."""
         lost_counts = self._count_removed_characters(texts)
         is_omitted = False
@@ -63,7 +64,7 @@ class CoverageCheck:
             f"the tokenizer cannot encode {lost_counts.total():,} of {character_count:,} "
             f"consecutive characters, such as {', '.join(examples) or 'a space'}"
         )
-        limit = _MAX_UNKNOWN_FRACTION * max(character_count, self._min_batch_characters)
+        limit = _MAX_UNKNOWN_FRACTION * max(character_count, min_batch_characters)
         if is_omitted or lost_counts.total() > limit:
             raise InputError(
                 f"{description}; use a tokenizer that has them, or set --allow-unknown to lose them"
