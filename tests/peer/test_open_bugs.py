@@ -1,0 +1,68 @@
+"""Open bugs of a peer's start. docs/known-issues.md has a row for each."""
+
+import errno
+import os
+import subprocess
+import sys
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from burstmesh.directory import lease
+from burstmesh.errors import InputError
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
+from burstmesh.peer.process import run_peer
+from tests.support.member_histories import extract_histories
+
+NOT_RAISED = pytest.fail.Exception
+INTERRUPTED_IMPORT = """
+import runpy, signal, sys
+
+def interrupt_import(event, arguments):
+    if event == "import" and arguments[0] == "typer":
+        signal.raise_signal(signal.SIGINT)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sys.addaudithook(interrupt_import)
+runpy.run_module("burstmesh", run_name="__main__")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_RAISED, reason="its vote digest is still current")
+def test_lone_directory_whose_copy_has_grown_on_another_machine_is_refused(tmp_path):
+    """This machine has the vote digest of "backup", and has never run its copy "grown"."""
+    directory = extract_histories(tmp_path)["backup"][0].directory
+    with pytest.raises(InputError, match="second history"):
+        OpenedPeer(directory, PeerOptions())
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_RAISED, reason="a lease counts without its file")
+def test_two_hosts_do_not_both_lease_a_directory_on_a_full_disk(tmp_path, monkeypatch):
+    def acquire_leases():
+        for host_name in ("first", "second"):
+            monkeypatch.setattr(lease, "_get_local_prefix", lambda _, n=host_name: f"lease-{n}-")
+            lease.Lease(tmp_path).acquire()
+
+    monkeypatch.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+    with pytest.raises((InputError, OSError)):
+        acquire_leases()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a configuration file is read once")
+def test_start_repeats_a_failed_read_of_its_configuration(tmp_path, monkeypatch):
+    directory, read_text = extract_histories(tmp_path)["grown"][0].directory, Path.read_text
+    read_config = Mock(side_effect=[OSError(errno.EIO, os.strerror(errno.EIO)), SystemExit])
+
+    def read_failing_file(path, **options):
+        return read_config() if path.name == "run.toml" else read_text(path, **options)
+
+    monkeypatch.setattr(Path, "read_text", read_failing_file)
+    with pytest.raises(SystemExit):
+        run_peer(directory, PeerOptions())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no handler covers the imports")
+def test_sigint_during_the_imports_prints_no_traceback(tmp_path):
+    command = [sys.executable, "-c", INTERRUPTED_IMPORT, "peer", str(tmp_path)]
+    assert "Traceback" not in subprocess.run(command, capture_output=True, text=True).stderr

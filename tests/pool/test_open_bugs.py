@@ -1,0 +1,105 @@
+"""Open bugs of a pool's checks, in simulated time. docs/known-issues.md has a row for each."""
+
+import pytest
+
+from burstmesh.pool.audits import auditor
+from burstmesh.testbed.simulator.network import SimulatedLink
+from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.transfer.messages import BoundaryCredit, CpuSet, Host
+from tests.pool.test_canary import inject_fault
+from tests.pool.test_evidence import FAULTY_HOST, exclude_faulty_host, start_pool
+from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
+from tests.pool.test_tasks_without_targets import mask_all_targets
+from tests.pool.test_torch_audits import CHUNKS, do_results_agree
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import create_warm_pool
+
+LOSS_CHUNK_SIZE = 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new pilot looks like a clone")
+def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
+    simulated = PilotPool(1, [1, 1])
+    machine, manager = simulated.machines[0], simulated.pool.manager
+    faulty_worker = next(iter(manager.ready))
+    simulated.kill_workers(machine)
+    simulated.wait_until(lambda: faulty_worker not in manager.ready)
+    machine.cpu_set = CpuSet("restarted pilot", 1)
+    simulated.start_worker(machine)
+    manager.exclude_host(faulty_worker, "is faulty")
+    assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a new host's first task is trusted")
+def test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum(tmp_path):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
+    simulated.run_step()
+    machine = simulated.add_machine(1, Host("renamed", "boot-9"))
+    simulated.corruptions[machine] = flip_low_bit
+    simulated.run_step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
+def test_only_host_is_excluded_after_its_first_miscomputation():
+    simulated = PilotPool(8, [2], audit_fraction=0.01, plan={"max_shards": 1})
+    inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["faulty_worker"])
+    assert simulated.get_excluded_hosts()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
+def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch():
+    assert not do_results_agree(CHUNKS, 1.1 * CHUNKS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither party can be confirmed")
+def test_healthy_local_worker_computes_beside_one_faulty_remote_host(tmp_path):
+    simulated = start_pool(tmp_path, [FAULTY_HOST], audit_fraction=1)
+    simulated.add_local_workers(1)
+    assert attempt_step(simulated)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the verifier shares the fault")
+def test_peer_machine_without_another_host_delivers_no_repeatable_wrong_sum():
+    simulated = create_pool_with_faulty_peer([], 1, flip_low_bit)
+    if attempt_step(simulated):
+        simulated.finish_step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a loss or a target selects it")
+def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
+    def corrupt_gradient(values):
+        if values.size > LOSS_CHUNK_SIZE:
+            flip_low_bit(values)
+
+    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
+    simulated.run_step()
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    simulated.corruptions[simulated.machines[0]] = corrupt_gradient
+    with mask_all_targets(simulated):
+        for _ in range(6):
+            simulated.run_unchecked_step()
+            if simulated.counters["audit_mismatch"]:
+                break
+    assert simulated.counters["audit_mismatch"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a credit has no timeout")
+def test_paused_sender_keeps_no_credit_for_a_boundary_after_its_step(monkeypatch):
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(4, workers=4, profile=profile)
+    workers = list(simulated.launcher.workers.values())
+    (holder,) = [worker for worker in workers if worker.is_aggregator]
+    store, send, paused = holder.session.worker._checkpoints, SimulatedLink.send, []
+
+    def pause_first_receiver(link, message, *arguments, **options):
+        if isinstance(message, BoundaryCredit) and not paused:
+            paused.extend(worker for worker in workers if worker.host.identity == link.remote)
+            paused[0].process.pause()
+        send(link, message, *arguments, **options)
+
+    monkeypatch.setattr(SimulatedLink, "send", pause_first_receiver)
+    simulated.run_step()
+    assert not store._reserved_bytes

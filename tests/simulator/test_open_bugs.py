@@ -1,0 +1,128 @@
+"""Open bugs of a mesh, in simulated time. docs/known-issues.md has a row for each."""
+
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.config.approvals import get_approver_id
+from burstmesh.config.run import Amendment
+from burstmesh.mesh.consensus import decision
+from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
+from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
+from burstmesh.storage.lone_member import LostStepError
+from burstmesh.testbed.simulator.network import SimulatedLink
+from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.simulator.test_disk_repair import open_store, train_mesh
+from tests.simulator.test_faulty_peers import wait_for_step
+from tests.simulator.test_retraction import FaultyLab
+from tests.support.lab_model import Lab, ModelMesh
+from tests.support.mesh_simulation import start_simulation
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a proposal cannot be retracted")
+def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
+    lab = FaultyLab(3, is_leader=True)
+    lab.wait_until(lambda: lab.leader.node.consensus.proposal)
+    lab.accuse_host(is_verdict=True)
+    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file has the withdrawal")
+def test_withdrawn_upgrade_stays_withdrawn_after_every_member_is_restored():
+    simulation, peers = start_simulation(3)
+    simulation.upgrades.start_upgrade(peers[:1], 1)
+    backups = [(peer.upgrade_file, peer.approvals) for peer in peers]
+    peers[0].stage_upgrade(None)
+    simulation.world.run_until(lambda: False, 3)
+    for peer, backup in zip(peers, backups, strict=True):
+        peer.stop()
+        peer.upgrade_file, peer.approvals = backup
+    peers[1].stage_upgrade(peers[0].upgrade_file.staged)
+    for peer in peers:
+        peer.start()
+    assert not simulation.world.run_until(lambda: peers[0].version == "1", 30)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
+def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
+    simulation, peers = start_simulation(3, step_count=1000)
+    approvers = peers[:2]
+    simulation.upgrades.start_upgrade(approvers, 2)
+    simulation.world.run_until(lambda: any(peer.version == "1" for peer in approvers), 30)
+    stopped = min(approvers, key=lambda peer: peer.version)
+    stopped.stop()
+    running = [peer for peer in peers if peer is not stopped]
+    simulation.require_step("after the stop", len(simulation.checker.records) + 2, lambda: running)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="each waits for another's record")
+def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(monkeypatch):
+    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
+    simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
+    backups = [peer.disk.copy_contents() for peer in peers]
+    wait_for_step(simulation, 12, peers)
+    records = list(simulation.checker.records)
+    for peer, backup in zip(peers, backups, strict=True):
+        peer.stop(loses_power=True)
+        simulation.checker.record_disk_damage(peer)
+        peer.disk.replace_contents(backup)
+        log = open_store(simulation, peer).log
+        later_records = map(abbreviate_record, records[log.head.step :])
+        log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT) for record in later_records])
+        peer.start()
+    monkeypatch.setattr(decision, "rebuild_record", lambda *_: None)
+    with pytest.raises(LostStepError, match="fork"):
+        wait_for_step(simulation, len(records), peers)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the third lab has no answer"
+)
+def test_two_labs_whose_canaries_disagree_commit_beside_a_third_that_only_votes():
+    mesh = ModelMesh([Lab(), Lab(), Lab(worker_count=0)], 256)
+    for peer, answer in zip(mesh.peers, (b"right", b"wrong"), strict=False):
+
+        def report_answer(peer=peer, answer=answer):
+            peer.node.doubts.handle_pool_canary(
+                peer.node.contribution.working_step, answer, b"int8"
+            )
+
+        def handle_event(name, peer=peer, report_answer=report_answer):
+            if name == "step_start":
+                peer.process.call_later(0.5, report_answer)
+
+        peer.on_event = handle_event
+    assert mesh.world.run_until(lambda: mesh.step > 3, 15 * TIE_TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader inherits that vote")
+def test_withdrawn_amendment_with_only_a_stopped_leaders_vote_does_not_commit(monkeypatch):
+    simulation, peers = start_simulation(3, step_count=1000)
+    world, checker = simulation.world, simulation.checker
+    (leader,) = [peer for peer in peers if peer.node.consensus.is_leader]
+    approver, other = [peer for peer in peers if peer is not leader]
+    amendments = (Amendment(from_step=900, skip_batches=1),)
+    simulation.operators.approve_list([leader, approver], amendments)
+    links = {(leader.name, peer.name) for peer in (approver, other)}
+    send = SimulatedLink.send
+
+    def send_until_proposal(link, *arguments, **options):
+        proposal = leader.node and leader.node.consensus.proposal
+        if proposal and proposal.record.amendments:
+            simulation.network.cuts["test"] = links
+        send(link, *arguments, **options)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(SimulatedLink, "send", send_until_proposal)
+        world.run_until(lambda: "test" in simulation.network.cuts, 30)
+    world.run_until(lambda: False, 0.3)
+    leader.stop()
+    approval = approver.approvals.amendments[get_approver_id(approver.member)]
+    simulation.operators._save_approval(approver, replace(approval, is_withdrawn=True))
+    world.run_until(lambda: False, 0.3)
+    if checker.run.amendments:
+        pytest.fail("the amendment has committed before its withdrawal")
+    other.stop()
+    del simulation.network.cuts["test"]
+    leader.start()
+    simulation.require_step("at the end", len(checker.records) + 2, lambda: [leader, approver])
+    assert not checker.run.amendments
