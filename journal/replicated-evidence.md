@@ -28,12 +28,13 @@ A tester (a model) found that a merge applied the file's readmissions to the cop
 before the copy arrives, even with an equal reason. So each accusation gets a random id too, and a readmission counts only if its
 side has every id of that host. Of two concurrent ones, the accusation wins.
 
-## What no design can fix
+## What a restore of every member loses
 
 Take a lone member, or a mesh whose members are all restored. Compare two histories: in one the host was excluded after the backup, and in the other
 the peers were stopped at the backup and the host is healthy. After the restore and a reboot, every byte that the peers can read is equal in both.
 So they must refuse the host in both, or in neither. To refuse it in both is to refuse every host after every reboot, since any of them may be that one, which breaks P4.
-A test of the host decides nothing either: an intermittent fault, or one that needs other data, passes it in the first history. The restored peer still gives each
+A test of the host decides nothing for an intermittent fault, or one that needs other data, so the proof holds only for those. An audit of each machine's first task
+would find a lasting fault. It was not tried; short-lived machines would run at the verifier's pace unless other hosts did those audits. The restored peer still gives each
 worker a canary before its first task, so the host is where it was before its fault was first found. The expected failure is
 `test_a_lone_members_exclusion_outlasts_a_restore_after_a_reboot`.
 

@@ -17,3 +17,5 @@
 - **Test:** `test_prepare_output.py`: `test_second_command_may_run_during_any_write`,
   `test_publication_without_hard_links_is_exclusive`, `test_options_of_a_failed_join_are_not_replaced`. `test_prepare_shares.py` again kills jobs that store
   equal chunks.
+- **Still open:** refusing a file system that has neither would end the overwriting; it was not tried.
+  `test_publication_without_hard_links_or_an_exclusive_rename_is_exclusive` is expected to fail.

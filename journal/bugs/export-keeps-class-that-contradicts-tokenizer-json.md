@@ -24,3 +24,5 @@
   written out for the classes of GPT-2, Llama and Qwen2; another class's unstated defaults are lost. No id depends on them.
 - **Tests.** `tests/model/test_export_sources.py`, and `test_special_tokens_are_those_of_the_corpus`, whose
   case without a separator had expected the wrong stop tokens.
+- **Still open:** `export` could refuse a contradictory `add_bos_token` or `add_eos_token`; that was not tried.
+  `test_export_of_a_base_with_a_contradictory_add_bos_token_has_its_first_token` is expected to fail.

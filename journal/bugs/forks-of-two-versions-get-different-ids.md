@@ -12,5 +12,4 @@
     the keys of notices and upgrade notes.
   - The old id for removals that ce3ffbc committed: a record does not name the version that committed it.
 - **Workaround:** before its first start, copy an old fork's `founders.toml` into the new one and delete its `data/`.
-- It needs a lab that still runs ce3ffbc, so it is among the changelog's upgrade steps, and not among the known issues. It is not fixed.
 - **Test:** `test_forks_of_two_versions_are_one_run` passes with that workaround, and is expected to fail without it.

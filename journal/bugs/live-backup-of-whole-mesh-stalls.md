@@ -7,3 +7,5 @@
   no member holds the step.
 - **Cost:** none. With the torch engine on another CPU type the hash differs, and the stall stays.
 - **Test:** `test_restored_mesh_computes_steps_again_whose_records_are_abbreviated`.
+- **Still open:** the peers could exit and name `fork`, as a lone member does; that was not tried.
+  `test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork` is expected to fail.

@@ -15,3 +15,5 @@
   17 ids in it and 8 from the export. Variants add such tokens too, so a new run is refused only if one occurs in the
   first million tokens of a prepared directory; a rarer one passes:
   `test_corpus_must_have_the_added_words_of_the_base_that_it_spells`.
+- **Still open:** decoding the whole corpus would find a rarer word; it was not tried.
+  `test_corpus_that_spells_an_added_word_after_its_sample_is_refused` is expected to fail.

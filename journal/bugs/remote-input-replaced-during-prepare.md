@@ -20,3 +20,5 @@
   `test_manifest_changes.py`: `test_file_that_changes_during_the_scan_gives_no_manifest`,
   `test_scan_does_not_resume_for_a_file_without_a_revision`; `test_mirrors.py`;
   `test_http_faults.py`: `test_hub_mirror_without_post_is_read_and_compared`.
+- **Still open:** a second read of every remote input was not tried.
+  `test_remote_input_that_is_replaced_with_equal_size_and_time_is_refused` is expected to fail.

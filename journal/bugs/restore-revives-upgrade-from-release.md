@@ -8,6 +8,7 @@
   passes no command to go back to. The next start runs ce3ffbc.
 - **Open:** the copy lacks the withdrawal after a reboot, or if the upgraded peer never ran with it. Only ce3ffbc's peers then
   hold it. Their refusal cannot replace it, since members that have not yet upgraded send the same one.
+  Counting a staged upgrade only while a marker in `/dev/shm` exists would end it, at the cost of a new `upgrade` after each reboot. That was not tried.
 - **Cost:** none.
 - **Tests:** `test_restored_peer_goes_back_without_a_note_from_any_member`, and as an expected failure
-  `test_rebooted_peer_goes_back_among_members_that_send_no_notes`.
+  `test_withdrawn_upgrade_stays_withdrawn_after_every_member_is_restored`.

@@ -16,3 +16,5 @@
 - **Rejected.** One failure domain for each host name: machines that are all named `localhost` could never confirm each other.
 - **Cost.** An assignment is computed again if a machine of the same name joins after the last report of the one that it audits. A repaired host that is still excluded cannot train alone until it is readmitted. A machine that changes both its name and its boot id is still taken for another host. Where the pool had only one failure domain, a renamed container there can still confirm itself.
 - **Test.** `tests/pool/test_reboots.py`.
+- **Still open.** An audit of each machine's first task would find a lasting fault under a new name and boot id; it was not tried.
+  `test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum` is expected to fail.

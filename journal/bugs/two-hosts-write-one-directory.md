@@ -13,3 +13,5 @@
   land. A holder that cannot create its file on a full disk is not seen until it can. Real NFS was not available for a
   test.
 - **Test:** `tests/peer/test_lease.py`.
+- **Still open:** refusing mounts with local locks would end both cases, at the cost of their use by one host.
+  `test_two_hosts_do_not_both_lease_a_directory_on_a_full_disk` is expected to fail.

@@ -24,3 +24,7 @@ format 3, as every real one has. Tests that resume stored lone directories write
 **The first fix was incomplete.** An independent tester (a model) found two ways around it. A start that used the later members in `/dev/shm` raised the
 format but left `members.toml` lone, so that the next reboot removed all evidence; it now writes that file first. A directory without an
 identity skipped the check; it now needs a current vote digest too.
+
+**Still open.** If a copy of the directory grew on another machine while the first machine kept running, the original's vote digest is still current, and it
+trains alone until a member reaches it. Refusing every lone directory of those formats would end that, at the cost of a `fork` for each. That was not tried.
+`test_lone_directory_whose_copy_has_grown_on_another_machine_is_refused` is expected to fail.

@@ -11,3 +11,5 @@
   keeps one more checkpoint. Gradients are used only by their hashes.
 - **Cost:** none.
 - **Tests:** tests/storage/test_foreign_snapshots.py.
+- **Still open:** a fork id in logs and votes needs a new data format, and was not tried.
+  `test_log_of_a_forks_parent_adds_no_steps_to_the_fork` is expected to fail.
