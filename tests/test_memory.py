@@ -197,7 +197,11 @@ def test_an_event_loop_does_not_wait_for_a_full_disk(tmp_path, full_budget, monk
     assert [full_budget.take_disk_refusal() for _ in range(2)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, reason="links cannot pause while the disk refuses spill files")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="links cannot pause while the disk refuses spill files",
+)
 def test_received_frames_stay_within_the_budget_on_a_full_disk(tmp_path, full_budget, monkeypatch):
     async def receive_frames():
         return [allocate_buffer(MIB) for _ in range(64)]

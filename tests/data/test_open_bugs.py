@@ -150,3 +150,19 @@ def test_publication_without_hard_links_or_an_exclusive_rename_is_exclusive(tmp_
     monkeypatch.setattr(Path, "replace", rename_after_second_command)
     publish_file("first")
     assert results.count(True) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored corpus keeps its listing")
+def test_pattern_of_an_earlier_releases_corpus_includes_a_matched_directory(tmp_path):
+    (tmp_path / "inputs/nested").mkdir(parents=True)
+    for name in ("a.txt", "nested/b.txt"):
+        (tmp_path / "inputs" / name).write_text(TEXT)
+    train_tokenizer([TEXT], 280).save(tokenizer := str(tmp_path / "source.json"))
+    output = tmp_path / "output"
+    prepare_corpus(
+        list_files([f"{tmp_path}/inputs/a.txt"]), output, PrepareOptions(tokenizer=tokenizer)
+    )
+    state = json.loads((output / "prepare.json").read_text())
+    del state["has_legacy_listing"]
+    (output / "prepare.json").write_text(json.dumps(state))
+    assert len(list_inputs([f"{tmp_path}/inputs/*"], output).files) == 2

@@ -77,7 +77,11 @@ def test_pilots_and_commands_leave_what_other_processes_hold(
     assert get_command_memory_bytes() == 513 << 20
 
 
-@pytest.mark.xfail(strict=True, reason="pilots that start together see none of each other's memory")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="pilots that start together see none of each other's memory",
+)
 def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
     write_files(tmp_path, {"memory.max": 2 << 30, "memory.stat": f"anon {2 * PILOT_BYTES}"})
     monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})

@@ -163,7 +163,10 @@ def test_checkout_and_its_installation_have_equal_digests(tmp_path, source):
     [
         {"direct_url.json": "{}"},
         pytest.param(
-            {}, marks=pytest.mark.xfail(strict=True, reason="stored fingerprints have this rule")
+            {},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="stored fingerprints have this rule"
+            ),
         ),
     ],
 )

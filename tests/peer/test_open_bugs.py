@@ -7,12 +7,16 @@ import sys
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
+from burstmesh.config.approvals import ApprovalSet
 from burstmesh.directory import lease
+from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger
 from burstmesh.errors import InputError
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.process import run_peer
+from tests.peer.test_superseded_approvals import APPROVALS
 from tests.support.member_histories import extract_histories
 
 NOT_RAISED = pytest.fail.Exception
@@ -66,3 +70,11 @@ def test_start_repeats_a_failed_read_of_its_configuration(tmp_path, monkeypatch)
 def test_sigint_during_the_imports_prints_no_traceback(tmp_path):
     command = [sys.executable, "-c", INTERRUPTED_IMPORT, "peer", str(tmp_path)]
     assert "Traceback" not in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="commit ce3ffbc wrote no checksum")
+def test_flipped_bit_in_a_ledger_without_a_checksum_changes_no_sequence(tmp_path):
+    content = bytearray(msgspec.json.encode(APPROVALS))
+    content[content.index(b'"sequence":') + len(b'"sequence":')] ^= 2
+    (tmp_path / LEDGER_FILE_NAME).write_bytes(content)
+    assert load_ledger(tmp_path) in (APPROVALS, ApprovalSet())

@@ -57,7 +57,11 @@ def test_only_a_chunk_that_the_verdict_counts_begins_a_dispute(scale, has_mismat
     assert audit.is_disputed == has_mismatch
 
 
-@pytest.mark.xfail(strict=True, reason="audits cannot tell this from a fault in a small chunk")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="audits cannot tell this from a fault in a small chunk",
+)
 def test_another_cpu_types_rounding_of_trained_weights_is_no_mismatch():
     """AVX2 and AVX-512 have differed by 0.4 in a chunk with 2^-9 of the largest norm."""
     original = CHUNKS * [[1], [1], [0.5]]

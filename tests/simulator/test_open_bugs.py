@@ -74,9 +74,7 @@ def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(
         wait_for_step(simulation, len(records), peers)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the third lab has no answer"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")
 def test_two_labs_whose_canaries_disagree_commit_beside_a_third_that_only_votes():
     mesh = ModelMesh([Lab(), Lab(), Lab(worker_count=0)], 256)
     for peer, answer in zip(mesh.peers, (b"right", b"wrong"), strict=False):

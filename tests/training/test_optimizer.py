@@ -288,7 +288,11 @@ def test_zero_gradient_is_no_drop_of_the_norm():
     assert state.clip_factor == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a step's quantum is chosen before its gradient is known")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a step's quantum is chosen before its gradient is known",
+)
 def test_first_norm_of_an_unannounced_drop_is_accurate():
     state, random = create_state(create_run())
     assert measure_norm_errors(state, random, [0.01] * 20 + [0.01 / 16])[-1] < 0.05
