@@ -8,3 +8,4 @@
 - **Cost:** The entry closes the circuits once after each start and change of members.
 - **Test:** `test_member_among_the_standalone_relays_gets_one_registration`, `test_two_names_of_one_relay_get_one_registration`,
   `test_init_refuses_a_relay_at_the_address_of_a_member`.
+  `init` now refuses the tester's set-up, so a copy of that reproduction writes the entry into `peer.toml` instead.
