@@ -7,12 +7,16 @@ from urllib.request import urlopen
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from selenium import webdriver
 
+from burstmesh.config.peer import MetricsConfig, format_peer_config, load_peer_config
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.step_metrics import read_step_metrics
+from tests.support.deployment import reserve_address
 from tests.support.meshes import wait_until
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli
 
 MARKUP = "<img id=injected src=x>"
 
@@ -90,3 +94,97 @@ def test_dashboard_follows_a_run_with_killed_peers(tmp_path, browser):
     assert get_member_rows(browser)[MARKUP][0] == f"unreachable: {MARKUP}"
     assert MARKUP in get_text(browser, "waiting-for") and MARKUP in get_text(browser, "name")
     assert not browser.find_elements("id", "injected")
+
+
+def wait_for_text(browser, element_id, expected_text):
+    wait_until(lambda: get_text(browser, element_id) == expected_text)
+
+
+def get_speed_texts(browser):
+    return get_text(browser, "goodput"), get_text(browser, "remaining")
+
+
+def create_mesh(tmp_path, worker_counts, until_step=None, **run_settings):
+    """The first peer has a reserved metrics port. Also return its URL."""
+    settings = MeshSettings(worker_counts=worker_counts, until_step=until_step)
+    mesh = LocalMesh(create_run(tmp_path, **run_settings), tmp_path / "mesh", settings)
+    directory, address = mesh.peers[0].directory, reserve_address()
+    config = replace(load_peer_config(directory), metrics=MetricsConfig(listen=address))
+    (directory / "peer.toml").write_text(format_peer_config(config))
+    return mesh, f"http://{address}"
+
+
+def test_stall_has_no_speed_and_names_the_present_outage(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [1, 0], steps=1_000_000)
+    with mesh:
+        mesh.wait_for_step(5)
+        browser.get(url)
+        peer, voter = mesh.peers
+        voter.send_signal(signal.SIGKILL)
+        voter.wait_for_exit()
+        wait_until(lambda: "no link to peer-1" in peer.read_output())
+        wait_for_text(browser, "health", "stalled: no majority")
+        assert get_speed_texts(browser) == ("-", "-")
+        assert "tokens/s" not in run_cli("status", peer.directory).stdout
+        voter.start()
+        wait_until(lambda: get_text(browser, "remaining")[0].isdigit())
+        wait_until(lambda: get_member_rows(browser)["peer-1"][0] in ("leader", "voting"))
+        voter.send_signal(signal.SIGSTOP)
+        expected_state = "unreachable: connected, but it sends no heartbeats"
+        wait_until(lambda: get_member_rows(browser)["peer-1"][0] == expected_state)
+
+
+def test_page_survives_a_pause_and_a_restart_of_its_peer(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [1], until_step=6, steps=900)
+    with mesh:
+        mesh.wait_for_step()
+        browser.get(url)
+        (peer,) = mesh.peers
+        wait_for_text(browser, "health", "paused")
+        assert (get_text(browser, "step"), *get_speed_texts(browser)) == ("6 of 900", "-", "-")
+        assert "paused at --until-step 6" in get_text(browser, "waiting-for")
+
+        # No request times out, so only the age of the data can cause the notice.
+        browser.execute_script("AbortSignal.timeout = () => undefined")
+        peer.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "data from" in get_text(browser, "data-age"))
+        browser.set_window_size(700, 900)
+        script = "return document.querySelector('#loss-chart svg').getBoundingClientRect()"
+        wait_until(lambda: browser.execute_script(script)["width"] > 600)
+        assert browser.execute_script(script)["height"] == 250
+        peer.send_signal(signal.SIGCONT)
+        wait_for_text(browser, "data-age", "")
+
+        wait_until(lambda: len(read_step_metrics(peer.directory)) == 6)
+        peer.send_signal(signal.SIGKILL)
+        peer.wait_for_exit()
+        wait_until(lambda: "data from" in get_text(browser, "data-age"))
+        # A peer that fetches a snapshot writes no metrics for the steps that it has missed.
+        lines = (path := peer.directory / "metrics.jsonl").read_text().splitlines(keepends=True)
+        path.write_text("".join(lines[:2] + lines[4:]))
+        peer.start()
+        script = "return document.getElementById('goodput-chart').data[0].y.map(y => y === null)"
+        wait_until(lambda: browser.execute_script(script) == [False, False, True, False, False])
+        assert get_plotted_losses(browser) == {s.step: s.loss for s in mesh.read_steps()[0]}
+
+
+def test_page_follows_a_run_from_no_workers_to_its_end(tmp_path, browser):
+    evaluation = {"sequences": 2, "interval_steps": 1000}
+    mesh, url = create_mesh(tmp_path, [0], steps=4, evaluation=evaluation)
+    with mesh:
+        mesh.wait_for_step(0)
+        browser.get(url)
+        wait_for_text(browser, "health", "stalled: no lab has workers")
+        assert get_text(browser, "loss-chart") == "No steps yet"
+        assert "computing in" not in get_text(browser, "open-steps")
+        (peer,) = mesh.peers
+        peer.send_signal(signal.SIGTERM)
+        peer.wait_for_exit()
+        wait_for_text(browser, "health", "the peer does not answer")
+        peer.command = [*peer.command, "--workers", "1"]
+        peer.start()
+        wait_for_text(browser, "health", "finished")
+    wait_until(lambda: "no longer answers" in get_text(browser, "data-age"))
+    assert (get_text(browser, "health"), get_text(browser, "step")) == ("finished", "4 of 4")
+    assert get_speed_texts(browser) == ("-", "-")
+    assert get_text(browser, "held-out-step") == "at step 4"

@@ -1,10 +1,11 @@
 """The dashboard's curves, from a metrics file that grows, repeats steps and has damage."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
-from burstmesh.monitoring.step_history import MAX_POINT_COUNT, StepHistory
+from burstmesh.monitoring.step_history import MAX_POINT_COUNT, Curve, StepHistory
 
 
 def format_line(step, **fields):
@@ -40,3 +41,15 @@ def test_curves_follow_a_file_with_damage_and_repeated_steps(tmp_path):
     assert history.get_curves(2).loss.steps == [1, 2]
     (tmp_path / "metrics.jsonl").write_text(format_line(4))
     assert history.get_curves(9).loss.steps == [1, 2, 3, 4]
+
+
+def test_missed_steps_have_the_logged_loss_or_a_gap(tmp_path):
+    append_text(tmp_path, format_line(1) + format_line(5))
+    history, records = StepHistory(tmp_path), {4: SimpleNamespace(loss=9, held_out_loss=8)}
+    history.read_record = records.get
+    curves = history.get_curves(5)
+    assert curves.loss == Curve([1, 2, 4, 5], [0.1, None, 9, 0.5])
+    assert curves.tokens_per_second == Curve([1, 2, 5], [30, None, 30])
+    assert curves.held_out_loss == Curve([4], [8])
+    records.update(dict.fromkeys((2, 3), records[4]))
+    assert history.get_curves(5).loss.values == [0.1, 9, 9, 9, 0.5]

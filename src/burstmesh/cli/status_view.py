@@ -11,13 +11,17 @@ from burstmesh.config.sizes import format_size
 from burstmesh.monitoring.status import MemberStatus, PeerStatus
 from burstmesh.monitoring.step_metrics import CORE_USES
 
+SEVERITY_STYLES = {"healthy": "green", "warning": "yellow", "error": "bold red"}
+
 
 def render_status(status: PeerStatus) -> RenderableType:
-    share = f" ({status.step / status.last_step:.0%})" if status.last_step else ""
+    last_step = status.run_last_step or status.last_step  # An earlier release omits the first.
+    share = f" ({status.step / last_step:.0%})" if last_step else ""
+    headline, severity = status.describe_state()
     title = Text.assemble(
         (status.name, "bold"),
-        f"  {status.role}  step {status.step:,} of {status.last_step:,}{share}  ",
-        ("healthy", "green") if status.is_healthy else ("unhealthy", "bold red"),
+        f"  {status.role}  step {status.step:,} of {last_step:,}{share}  ",
+        (headline, SEVERITY_STYLES[severity]),
     )
     summary = Table.grid(padding=(0, 2))
     summary.add_column(style="cyan", no_wrap=True)
@@ -82,10 +86,11 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
         rows |= {"Loss": f"{status.loss:.4f}{held_out}", "Checksum": f"{status.checksum:.16}"}
     if losses := status.held_out_losses:
         rows["Held-out"] = ", ".join(f"{name} {loss:.4f}" for name, loss in losses.items())
-    if latest and status.tokens_per_second:
+    if status.state == "training" and status.tokens_per_second:
         rows["Goodput"] = f"{status.tokens_per_second:,.0f} tokens/s"
         if status.remaining_s:
             rows["Goodput"] += f", {timedelta(seconds=round(status.remaining_s))} remaining"
+    if latest and latest.is_timed:
         phases = ", ".join(f"{name} {value:.2f}" for name, value in latest.phase_seconds.items())
         rows["Last step"] = f"{latest.duration_s:.2f} s: {phases}"
     if pace := status.pace:

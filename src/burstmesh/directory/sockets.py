@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import os
 import socket
@@ -55,6 +56,32 @@ async def serve_socket(
         aliases.close()
         with contextlib.suppress(OSError):
             path.unlink()
+
+
+@contextlib.contextmanager
+def hold_socket(path: Path) -> Iterator[None]:
+    """Listen without accepting. Unlike a marker file, that ends when the process is killed."""
+    with socket.socket(socket.AF_UNIX) as listener:
+        with contextlib.suppress(OSError), _open_alias(path) as alias:  # The disk may be full.
+            path.unlink(missing_ok=True)
+            listener.bind(alias)
+            listener.listen(0)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+
+def is_socket_held(path: Path) -> bool:
+    with (
+        contextlib.suppress(OSError),
+        _open_alias(path) as alias,
+        socket.socket(socket.AF_UNIX) as connection,
+    ):
+        connection.setblocking(False)
+        return connection.connect_ex(alias) in (0, errno.EAGAIN)  # EAGAIN: the backlog is full.
+    return False
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ from burstmesh.doctor.finding import Finding
 from burstmesh.doctor.links import PROBE_TIMEOUT_S, LinkProbe, check_running_links
 from burstmesh.doctor.machine import MachineChecks
 from burstmesh.errors import InputError
-from burstmesh.monitoring.status import PeerFoundingError, fetch_status
+from burstmesh.monitoring.status import PeerStartingError, fetch_status
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
 
@@ -25,7 +25,7 @@ def check_peer(
 ) -> Iterator[Finding]:
     status, is_running = None, False
     with contextlib.suppress(PeerNotRunningError):
-        with contextlib.suppress(PeerFoundingError):
+        with contextlib.suppress(PeerStartingError):
             status = fetch_status(directory)
         is_running = True
     checks = MachineChecks(directory, worker_count, is_running)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from burstmesh.mesh.messages import Heartbeat
 from burstmesh.runtime import Link, LinkStatistics
 
 SAMPLE_COUNT = 61
@@ -20,6 +21,22 @@ class LinkStatus(msgspec.Struct, frozen=True):
     sent_bytes_per_second: float
     received_bytes_per_second: float
     round_trip_s: float | None
+
+
+def get_link_capacities(
+    heartbeat: Heartbeat, peers: Mapping[str, Heartbeat]
+) -> tuple[float | None, float | None]:
+    """Return the bytes a second of a member's uplink and downlink, if they have been full.
+
+    A member behind one relay measures its share of the relay's link, if that has been full.
+    """
+    uplink, downlink = heartbeat.speed.uplink.bytes_per_s, heartbeat.speed.downlink.bytes_per_s
+    direct_names = list(set(heartbeat.links.live_members) - heartbeat.links.relay_names.keys())
+    if heartbeat.links.relay_names and len(direct_names) == 1 and direct_names[0] in peers:
+        relay_speed = peers[direct_names[0]].speed
+        uplink = None if relay_speed.downlink.bytes_per_s else uplink
+        downlink = None if relay_speed.uplink.bytes_per_s else downlink
+    return uplink, downlink
 
 
 class _Sample(NamedTuple):

@@ -2,10 +2,12 @@
 
 import contextlib
 import io
+import os
 import socket
 import socketserver
 import sys
 import threading
+import zlib
 from collections.abc import Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
@@ -18,8 +20,7 @@ from burstmesh.config.members import format_address, parse_address
 from burstmesh.errors import InputError
 from burstmesh.monitoring import dashboard
 from burstmesh.monitoring.pace import LIMITS_BY_RESOURCE
-from burstmesh.monitoring.status import PeerStatus, fetch_status
-from burstmesh.monitoring.step_history import StepHistory
+from burstmesh.monitoring.status import PeerStartingError, PeerStatus, fetch_status
 from burstmesh.monitoring.step_metrics import CORE_USES
 from burstmesh.net.sockets import BACKLOG
 
@@ -31,6 +32,10 @@ MAX_HEADER_BYTES = 1 << 14
 """The standard parser accepts 6 MB, for which it can hold the peer's GIL for minutes."""
 MAX_CONNECTION_COUNT = 16
 """Each takes a thread and descriptors of the peer. One more connection closes the oldest."""
+STABLE_PORTS = range(61_000, 65_536)
+"""Above Linux's ephemeral ports, so that no outgoing connection takes that of a stopped peer."""
+STABLE_PORT_ATTEMPT_COUNT = 8
+PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
 class _StatusCollector:
@@ -105,19 +110,27 @@ class _StatusCollector:
 
 
 def _build_response(
-    peer_directory: Path, history: StepHistory, path: str
+    peer_directory: Path, data: dashboard.DashboardData, path: str
 ) -> tuple[HTTPStatus, str, bytes]:
     if static_file := dashboard.STATIC_FILES.get(path):
         return HTTPStatus.OK, static_file.content_type, static_file.read_bytes()
     if path not in ("/metrics", "/health", dashboard.DATA_PATH):
         return HTTPStatus.NOT_FOUND, "text/plain", b"expected /, /metrics or /health\n"
+    if path == dashboard.DATA_PATH and data.final_status:
+        return HTTPStatus.OK, "application/json", data.encode_response(data.final_status)
     try:
         # The status socket is served by the event thread, so a stuck peer fails here.
         status = fetch_status(peer_directory, REQUEST_TIMEOUT_S)
+    except PeerStartingError as error:
+        if path == "/metrics":  # Prometheus would count an error as a peer that is down.
+            text = b"# TYPE burstmesh_healthy gauge\nburstmesh_healthy 0.0\n"
+            return HTTPStatus.OK, PROMETHEUS_CONTENT_TYPE, text
+        reply = msgspec.json.encode({"healthy": False, "waiting_for": ascii(str(error))[1:-1]})
+        return HTTPStatus.SERVICE_UNAVAILABLE, "application/json", reply + b"\n"
     except InputError:
         return HTTPStatus.SERVICE_UNAVAILABLE, "text/plain", b"the peer does not answer\n"
     if path == dashboard.DATA_PATH:
-        return HTTPStatus.OK, "application/json", dashboard.encode_dashboard_data(status, history)
+        return HTTPStatus.OK, "application/json", data.encode_response(status)
     if path == "/health":
         code = HTTPStatus.OK if status.is_healthy else HTTPStatus.SERVICE_UNAVAILABLE
         body = {
@@ -132,13 +145,21 @@ def _build_response(
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status))
     ProcessCollector(registry=registry)
-    return HTTPStatus.OK, "text/plain; version=0.0.4; charset=utf-8", generate_latest(registry)
+    return HTTPStatus.OK, PROMETHEUS_CONTENT_TYPE, generate_latest(registry)
+
+
+def _list_stable_ports(peer_directory: Path) -> list[int]:
+    """Return the ports to try for port 0, so that an open page finds its restarted peer."""
+    index = zlib.crc32(os.fsencode(peer_directory.resolve()))
+    return [STABLE_PORTS[(index + i) % len(STABLE_PORTS)] for i in range(STABLE_PORT_ATTEMPT_COUNT)]
 
 
 @contextlib.contextmanager
-def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
+def serve_metrics(
+    peer_directory: Path, listen_address: str, data: dashboard.DashboardData | None = None
+) -> Iterator[str]:
     """Serve requests on threads, and yield the URL."""
-    history = StepHistory(peer_directory)
+    dashboard_data = data or dashboard.DashboardData(peer_directory)
     connections: list[socket.socket] = []
     connection_closed = threading.Condition()
 
@@ -158,7 +179,7 @@ def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
 
         def do_GET(self) -> None:
             path = self.path.partition("?")[0]
-            code, content_type, body = _build_response(peer_directory, history, path)
+            code, content_type, body = _build_response(peer_directory, dashboard_data, path)
             self.send_response(code)
             self.send_header("Content-Type", content_type)
             self.send_header("Content-Length", str(len(body)))
@@ -193,9 +214,15 @@ def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
             if not isinstance(sys.exception(), OSError):  # A client may disconnect at any time.
                 super().handle_error(request, client_address)
 
+    def bind_server(host: str, port: int) -> Server:
+        for stable_port in () if port else _list_stable_ports(peer_directory):
+            with contextlib.suppress(OSError):
+                return Server((host, stable_port), Handler)
+        return Server((host, port), Handler)
+
     try:
         host, port = parse_address(listen_address)
-        server = Server((host, port), Handler)
+        server = bind_server(host, port)
     except (InputError, OSError) as error:
         raise InputError(
             f"{peer_directory / 'peer.toml'}: metrics.listen = {listen_address!r}: {error}"
@@ -204,5 +231,6 @@ def serve_metrics(peer_directory: Path, listen_address: str) -> Iterator[str]:
     with server:
         try:
             yield f"http://{format_address(host, server.server_address[1])}"
+            dashboard_data.wait_for_final_poll()
         finally:
             server.shutdown()

@@ -10,19 +10,26 @@ import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
-from burstmesh.mesh.messages import UpgradeOffer
+from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.mesh.transfer_wait import find_transfer_wait
 from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
 from burstmesh.monitoring.link_delays import LinkDelays
-from burstmesh.monitoring.link_meter import LinkMeter
+from burstmesh.monitoring.link_meter import LinkMeter, get_link_capacities
 from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.open_steps import list_open_steps
 from burstmesh.monitoring.pace import RECENT_STEP_COUNT, find_pace
-from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus
-from burstmesh.monitoring.step_metrics import StepMetrics, compute_core_shares, compute_goodput
+from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus, RunState
+from burstmesh.monitoring.step_metrics import (
+    STALL_FACTOR,
+    StepMetrics,
+    compute_core_shares,
+    compute_goodput,
+    compute_stall_timeout_s,
+    compute_typical_step_s,
+)
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
 from burstmesh.monitoring.work_ledger import WorkLedger
 from burstmesh.net.transport import Transport
@@ -34,8 +41,6 @@ from burstmesh.storage.store import Store
 from burstmesh.training.record import StepRecord
 
 MIN_STALL_S = 3.0
-STALL_FACTOR = 3.0
-"""A wait is logged once it exceeds this many times the previous step's duration."""
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +76,10 @@ class Monitor:
         self._evaluated_record: StepRecord | None = None
         self._load_evaluated_record(node.replica.head.step)
         self._dial_errors: dict[str, str] = {}
+        self._outdated_dials: dict[str, Link | None] = {}
+        """For each member that was ever reachable, a dial that had failed before then."""
+        self._blocked_until = 0.0
+        """The latest sample at which this peer was recovering, or had no voting majority."""
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
         self._work_ledger = WorkLedger(self._committed_at)
@@ -104,7 +113,9 @@ class Monitor:
             latency_seconds=self._recorder.split_latency(
                 record.step, pools_end_time, start_time, now
             ),
-            phase_seconds=self._recorder.split_step(record.step, start_time, now),
+            phase_seconds=self._recorder.split_step(
+                record.step, start_time, now, self._blocked_until
+            ),
             worker_count=self._pool.get_capacity().worker_count,
             labs=self._work_ledger.close_step(
                 plans.get(record.step),
@@ -129,7 +140,8 @@ class Monitor:
 
     def record_dial_result(self, name: str) -> None:
         """Keep the reason why the previous link to `name` closed, and log a new refusal."""
-        reason = self._dials[name].close_reason if name in self._dials else None
+        dial = self._dials.get(name)
+        reason = dial.close_reason if dial and dial is not self._outdated_dials.get(name) else None
         if reason and reason != self._dial_errors.get(name):
             self._dial_errors[name] = reason
             logger.info("no link to %s: %s", name, reason)
@@ -139,6 +151,12 @@ class Monitor:
         self._sample_workers()
         neighbors = self._node.neighbors
         links = {name: link for name in neighbors.reachable if (link := neighbors.get_link(name))}
+        for name in links:
+            self._dial_errors.pop(name, None)
+            dial = self._dials.get(name)
+            self._outdated_dials[name] = dial if dial and dial.close_reason else None
+        if self._is_blocked():
+            self._blocked_until = time.monotonic()
         self._link_meter.sample_links(links, time.monotonic())
         self._link_delays.add_sample(find_transfer_wait(self._node), time.monotonic())
         waited_s = time.monotonic() - self._committed_at
@@ -157,7 +175,7 @@ class Monitor:
         node, record = self._node, self._record
         sent_bytes, received_bytes = self._transport.get_byte_counts()
         is_caught_up = node.catch_up.known_step <= node.replica.step
-        is_diverged = node.is_finished and node.faults.loss_halt.verdict
+        is_diverged = (state := self._get_state()) == "diverged"
         is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
         evaluated = self._get_evaluated_record()
         lagging = node.leadership.find_lagging_labs(node.get_peers())
@@ -166,12 +184,17 @@ class Monitor:
             pid=os.getpid(),
             step=node.replica.head.step,
             last_step=node.replica.run.last_step if is_diverged else node.driver.last_step,
+            run_last_step=self._get_run_last_step(),
+            state=state,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,
             held_out_losses=evaluated.held_out_losses if evaluated else {},
             held_out_step=evaluated.step if evaluated else None,
-            tokens_per_second=compute_goodput(self._recent_steps),
+            tokens_per_second=None
+            if state in ("stalled", "diverged")
+            else compute_goodput(self._recent_steps),
+            typical_step_s=self._compute_typical_step_s(),
             latest_step=self._latest_step,
             role=self._get_role(),
             leader=node.leadership.leader,
@@ -193,6 +216,56 @@ class Monitor:
             received_bytes=received_bytes,
             metrics_url=self._metrics_url,
         )
+
+    def _get_state(self) -> RunState:
+        node = self._node
+        if node.is_finished and node.faults.loss_halt.verdict:
+            return "diverged"
+        if self._is_paused():
+            return "paused"
+        is_recovered = node.consensus.state.is_recovered
+        may_be_extended = node.amendments.is_extension_approved or not is_recovered
+        if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
+            return "finished"
+        waited_s = time.monotonic() - self._committed_at
+        has_workers = any(peer.pool.capacity.worker_count for peer in node.get_peers().values())
+        if self._is_blocked() or not has_workers:
+            return "stalled" if waited_s > MIN_STALL_S else "training"
+        if not (step_s := max(self._compute_typical_step_s() or 0.0, self._step_duration_s)):
+            return "training"  # The first step can take any time.
+        return "stalled" if waited_s > compute_stall_timeout_s(step_s) else "training"
+
+    def _compute_typical_step_s(self) -> float | None:
+        return compute_typical_step_s([step.duration_s for step in self._recent_steps])
+
+    def _get_run_last_step(self) -> int:
+        driver = self._node.driver
+        return max(driver.last_step, driver.run.last_step)
+
+    def _is_paused(self) -> bool:
+        node = self._node
+        is_halted = node.is_finished and not node.faults.loss_halt.verdict
+        return is_halted and node.replica.head.step < self._get_run_last_step()
+
+    def _is_blocked(self) -> bool:
+        node = self._node
+        voter_count = sum(map(self._is_voting, node.get_peers().values()))
+        return not node.consensus.state.is_recovered or 2 * voter_count <= len(
+            node.membership.names
+        )
+
+    def _is_voting(self, heartbeat: Heartbeat) -> bool:
+        return heartbeat.is_ready and has_steps_left(self._node, heartbeat)
+
+    def _describe_outage(self, name: str) -> str | None:
+        """Return why member `name` is unreachable now, or None before any dial has ended."""
+        neighbors = self._node.neighbors
+        if name in neighbors.received:
+            return "connected, but it does not receive this peer's heartbeats"
+        if neighbors.get_link(name):
+            return "connected, but it sends no heartbeats"
+        error = self._transport.refusals.get(name) or self._dial_errors.get(name)
+        return error or ("the connection was lost" if name in self._outdated_dials else None)
 
     def _get_evaluated_record(self) -> StepRecord | None:
         """A record that the log had lost is read again, since a repair may have fetched it."""
@@ -218,6 +291,8 @@ class Monitor:
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
     def _describe_wait(self) -> str:
+        if self._is_paused():
+            return f"nothing: paused at --until-step {self._node.driver.last_step}"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")
 
     def _get_role(self) -> PeerRole:
@@ -227,9 +302,9 @@ class Monitor:
         return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
 
     def _get_member_status(self, name: str, min_batch_sequences: int | None) -> MemberStatus:
-        heartbeat = self._node.get_peers().get(name)
+        heartbeat = (peers := self._node.get_peers()).get(name)
+        uplink, downlink = get_link_capacities(heartbeat, peers) if heartbeat else (None, None)
         plan = self._node.steps.get_plans().get(self._node.replica.step)
-        error = self._transport.refusals.get(name) or self._dial_errors.get(name)
         usage = heartbeat.pool.usage if heartbeat else None
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         link = self._node.neighbors.get_link(name)
@@ -239,13 +314,11 @@ class Monitor:
         return MemberStatus(
             name=name,
             is_reachable=heartbeat is not None,
-            is_voting=bool(
-                heartbeat and heartbeat.is_ready and has_steps_left(self._node, heartbeat)
-            ),
+            is_voting=bool(heartbeat and self._is_voting(heartbeat)),
             step=heartbeat.committed_step if heartbeat else None,
             worker_count=heartbeat.pool.capacity.worker_count if heartbeat else None,
             shard_count=plan.count_shards(name) if plan else 0,
-            error=None if heartbeat else error,
+            error=None if heartbeat else self._describe_outage(name),
             fault_count=heartbeat.faults.fault_count if heartbeat else 0,
             version=heartbeat.version if heartbeat else None,
             core_count=usage.core_count if usage else None,
@@ -255,8 +328,8 @@ class Monitor:
             relay=link.get_statistics().relay_name if link else None,
             shard_share=shard_count / shard_total if shard_total else None,
             link=self._link_meter.get_status(name, round_trip_s) if heartbeat else None,
-            uplink_bytes_per_second=heartbeat.speed.uplink.bytes_per_s if heartbeat else None,
-            downlink_bytes_per_second=heartbeat.speed.downlink.bytes_per_s if heartbeat else None,
+            uplink_bytes_per_second=uplink,
+            downlink_bytes_per_second=downlink,
             min_batch_sequences=min_batch_sequences,
         )
 

@@ -15,7 +15,11 @@ def list_open_steps(node: MeshNode) -> list[OpenStep]:
         step, pending = node.steps.find_step(number), set[str]()
         if step and step.plan and not step.is_complete:
             pending = _find_pending_labs(step.plan, replica.run.get_shard_count(number), peers)
-        begun = {name for name, heartbeat in peers.items() if heartbeat.pool.has_begun(number)}
+        begun = {
+            name
+            for name, heartbeat in peers.items()
+            if heartbeat.pool.has_begun(number) and heartbeat.pool.capacity.worker_count
+        }
         open_steps.append(
             OpenStep(
                 step=number,

@@ -10,7 +10,7 @@ from typing import Any, Literal, TypeAlias
 import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
-from burstmesh.directory.sockets import connect_socket, serve_socket
+from burstmesh.directory.sockets import connect_socket, is_socket_held, serve_socket
 from burstmesh.errors import InputError
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
@@ -18,9 +18,12 @@ from burstmesh.monitoring.pace import Pace
 from burstmesh.monitoring.step_metrics import StepMetrics
 
 SOCKET_NAME = "status.sock"
+STARTING_SOCKET_NAME = "starting.sock"
+"""A peer holds this one open from when it has its lock until it serves the other."""
 TIMEOUT_S = 10.0
 
 PeerRole = Literal["leader", "follower", "candidate", "recovering", "observer"]
+RunState = Literal["training", "stalled", "paused", "finished", "diverged"]
 
 logger = logging.getLogger(__name__)
 
@@ -95,6 +98,10 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     step: int
     """The last step that this peer has committed and holds."""
     last_step: int
+    """The step at which this peer stops training. `--until-step` limits it."""
+    run_last_step: int = 0
+    """`last_step` without that limit."""
+    state: RunState = "training"
     checksum: str | None
     loss: float | None
     held_out_loss: float | None
@@ -102,7 +109,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     held_out_step: int | None = None
     """The step of `held_out_loss`: the last one up to `step` that was evaluated."""
     tokens_per_second: float | None
-    """Goodput over the recent steps that this peer did not replay."""
+    """Goodput over the recent steps that this peer did not replay. None during a stall."""
+    typical_step_s: float | None = None
+    """The mean duration of those steps, without the ones that stalled."""
     latest_step: StepMetrics | None
     role: PeerRole
     leader: str | None
@@ -128,10 +137,29 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def remaining_s(self) -> float | None:
-        """The time until the last step, at the recent steps' batch size and goodput."""
-        if not (self.latest_step and self.tokens_per_second):
+        """The training time until `run_last_step`, or None while no steps commit."""
+        if self.state != "training" or self.typical_step_s is None:
             return None
-        return max(self.last_step - self.step, 0) * self.latest_step.tokens / self.tokens_per_second
+        return max(self.run_last_step - self.step, 0) * self.typical_step_s
+
+    def describe_state(self) -> tuple[str, Literal["healthy", "warning", "error"]]:
+        """Return the headline of `status` and the dashboard, and its severity."""
+        if self.state == "finished":
+            return "finished", "healthy"
+        if self.state == "paused":
+            return "paused", "warning"
+        if self.state == "diverged":
+            return "diverged", "error"
+        if self.state == "stalled":
+            if not self.reaches_majority:
+                return "stalled: no majority", "error"
+            has_workers = any(member.worker_count for member in self.members)
+            return "stalled" if has_workers else "stalled: no lab has workers", "error"
+        if self.is_healthy:
+            return "healthy", "healthy"
+        if self.lacks_workers:
+            return "unhealthy: this lab has no workers", "error"
+        return f"unhealthy: waiting for {self.waiting_for}", "error"
 
     @property
     def is_healthy(self) -> bool:
@@ -148,8 +176,8 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
 _Reply: TypeAlias = PeerStatus | str | list[str]
 
 
-class PeerFoundingError(InputError):
-    """The peer is running, but waits for the final list of founders."""
+class PeerStartingError(InputError):
+    """The peer is running, but restores its state, or waits for the final list of founders."""
 
 
 def serve_status(
@@ -171,6 +199,10 @@ def serve_status(
 
 def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStatus:
     """Return the status of the peer in `peer_directory`. Raise InputError if none answers."""
+    if is_socket_held(peer_directory / STARTING_SOCKET_NAME):
+        raise PeerStartingError(
+            f"the peer in {peer_directory} is starting: it opens its corpus and restores its state"
+        )
     with (
         connect_socket(peer_directory / SOCKET_NAME, timeout_s) as connection,
         connection.makefile("rb") as stream,
@@ -180,7 +212,7 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
         except msgspec.DecodeError:  # The peer has ended during its reply.
             raise EOFError from None
     if isinstance(status, str):
-        raise PeerFoundingError(f"the peer in {peer_directory} has no step yet. {status}")
+        raise PeerStartingError(f"the peer in {peer_directory} has no step yet. {status}")
     if isinstance(status, list):
         raise InputError(f"the peer in {peer_directory} cannot report its status: {status[0]}")
     return status

@@ -5,6 +5,7 @@ import math
 import os
 import threading
 from array import array
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -12,8 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.monitoring.step_metrics import METRICS_FILE_NAME
+from burstmesh.training.record import StepRecord
 
 MAX_POINT_COUNT = 1000
+MAX_LOG_READ_COUNT = 5000
+"""For one request. Later requests read the records of the other missed steps."""
 _COLUMN_COUNT = 5
 
 
@@ -21,7 +25,8 @@ class Curve(msgspec.Struct, frozen=True):
     """Each point is the mean of adjacent steps, and `steps` has the last of those."""
 
     steps: list[int]
-    values: list[float]
+    values: list[float | None]
+    """None marks a gap."""
 
 
 class Curves(msgspec.Struct, frozen=True):
@@ -45,25 +50,43 @@ class StepHistory:
     """Thread-safe. It holds 40 bytes a step."""
 
     def __init__(self, peer_directory: Path) -> None:
+        self.read_record: Callable[[int], StepRecord | None] = lambda step: None
+        """Supplies the losses of the steps that the metrics file lacks."""
         self._path = peer_directory / METRICS_FILE_NAME
         self._lock = threading.Lock()
         self._offset = 0
         self._rows = array("d")
+        self._log_rows = array("d")
+        self._last_read_step = 0
 
     def get_curves(self, last_step: int) -> Curves:
         """Return the curves up to `last_step`. A repeated step counts with its first line."""
         with self._lock:
             with contextlib.suppress(OSError):  # The file is diagnostic, and may be absent.
                 self._read_new_lines()
-            rows = np.array(self._rows).reshape(-1, _COLUMN_COUNT)
+            self._read_missed_steps(last_step)
+            rows = self._get_rows()
         rows = rows[np.unique(rows[:, 0], return_index=True)[1]]
         steps, losses, held_out_losses, tokens, durations_s = rows[rows[:, 0] <= last_step].T
         ones = np.ones_like(steps)
         return Curves(
             loss=_reduce_ratio(steps, losses, ones),
-            held_out_loss=_reduce_ratio(steps, held_out_losses, ones),
+            held_out_loss=_reduce_ratio(steps, held_out_losses, ones, has_gaps=False),
             tokens_per_second=_reduce_ratio(steps, tokens, durations_s),
         )
+
+    def _get_rows(self) -> NDArray[np.float64]:
+        return np.concatenate([self._rows, self._log_rows]).reshape(-1, _COLUMN_COUNT)
+
+    def _read_missed_steps(self, last_step: int) -> None:
+        """A record that the log lacks is tried again in turn, since a repair may fetch it."""
+        missed_steps = np.setdiff1d(np.arange(1, last_step + 1), self._get_rows()[:, 0])
+        start_index = np.searchsorted(missed_steps, self._last_read_step, side="right")
+        for step in np.roll(missed_steps, -start_index)[:MAX_LOG_READ_COUNT].tolist():
+            self._last_read_step = step
+            if record := self.read_record(step):
+                held_out_loss = math.nan if record.held_out_loss is None else record.held_out_loss
+                self._log_rows.extend((step, record.loss, held_out_loss, math.nan, 0.0))
 
     def _read_new_lines(self) -> None:
         decoder = msgspec.json.Decoder(_Line)
@@ -85,13 +108,26 @@ class StepHistory:
 
 
 def _reduce_ratio(
-    steps: NDArray[np.float64], numerators: NDArray[np.float64], denominators: NDArray[np.float64]
+    steps: NDArray[np.float64],
+    numerators: NDArray[np.float64],
+    denominators: NDArray[np.float64],
+    has_gaps: bool = True,
 ) -> Curve:
-    """Return the ratio of the sums in each bin of steps. A numerator of NaN omits its step."""
+    """Return the ratio of the sums in each bin of steps. A numerator of NaN omits its step.
+
+    With `has_gaps`, the bins have equal widths, and empty ones interrupt the curve.
+    """
     is_present = ~np.isnan(numerators)
     if not (count := int(is_present.sum())):
         return Curve([], [])
-    starts = np.arange(0, count, math.ceil(count / MAX_POINT_COUNT))
+    steps = steps[is_present]
+    offsets = steps - steps[0] if has_gaps else np.arange(count)
+    bin_width = math.ceil((offsets[-1] + 1) / MAX_POINT_COUNT)
+    bin_indices, starts = np.unique(offsets // bin_width, return_index=True)
     sums = np.add.reduceat(np.stack([numerators, denominators])[:, is_present], starts, axis=1)
-    last_steps = np.maximum.reduceat(steps[is_present], starts)
-    return Curve(last_steps.astype(int).tolist(), (sums[0] / sums[1]).tolist())
+    last_steps = np.maximum.reduceat(steps, starts)
+    curve = Curve(last_steps.astype(int).tolist(), (sums[0] / sums[1]).tolist())
+    for index in np.flatnonzero(np.diff(bin_indices) > 1)[::-1]:
+        curve.steps.insert(index + 1, curve.steps[index] + 1)
+        curve.values.insert(index + 1, None)
+    return curve

@@ -1,6 +1,7 @@
 """The measurements of each committed step, their summaries, and the reading of their file."""
 
 import contextlib
+import statistics
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
@@ -21,6 +22,8 @@ LATENCY_PHASES = ("pools", "exchange", "queue", "optimizer", "commit")
 """In "queue", a complete gradient waits for the previous step's commit."""
 CORE_USES = ("useful", "repeated", "transfer", "idle")
 LINK_CAUSES = ("uplink", "downlink", "link")
+STALL_FACTOR = 3.0
+MIN_STALL_TIMEOUT_S = 10.0
 
 
 class LabWork(msgspec.Struct, frozen=True):
@@ -91,6 +94,19 @@ def compute_goodput(steps: Iterable[StepMetrics]) -> float | None:
     timed_steps = [step for step in steps if step.is_timed]
     duration_s = sum(step.duration_s for step in timed_steps)
     return sum(step.tokens for step in timed_steps) / duration_s if duration_s else None
+
+
+def compute_stall_timeout_s(step_s: float) -> float:
+    """Return the wait for a commit that counts as a stall, if steps usually take `step_s`."""
+    return max(MIN_STALL_TIMEOUT_S, STALL_FACTOR * step_s)
+
+
+def compute_typical_step_s(durations_s: Collection[float]) -> float | None:
+    """Return the mean of `durations_s` without the stalls."""
+    if not durations_s:
+        return None
+    timeout_s = compute_stall_timeout_s(statistics.median_low(durations_s))
+    return statistics.fmean(duration_s for duration_s in durations_s if duration_s <= timeout_s)
 
 
 def compute_core_shares(works: Collection[LabWork]) -> dict[str, float]:

@@ -79,9 +79,15 @@ class StepRecorder:
         seconds = (round(end - start, 4) for start, end in pairwise(accumulate(boundaries, max)))
         return dict(zip(LATENCY_PHASES, seconds, strict=True))
 
-    def split_step(self, step: int, start_time: float, end_time: float) -> dict[str, float]:
-        """Return the seconds in each phase. Work that overlapped the previous step counts as 0."""
+    def split_step(
+        self, step: int, start_time: float, end_time: float, blocked_until: float = 0.0
+    ) -> dict[str, float]:
+        """Return the seconds in each phase. Work that overlapped the previous step counts as 0.
+
+        The phase "start" lasts at least to `blocked_until`, the end of a wait for a majority.
+        """
         end_times = self._end_times[step] | {"": end_time}
+        end_times["step_start"] = max(end_times.get("step_start", 0.0), blocked_until)
         for finished_step in [earlier for earlier in self._end_times if earlier <= step]:
             del self._end_times[finished_step]
         phase_seconds = {}

@@ -6,8 +6,9 @@ from collections.abc import Mapping
 from msgspec.structs import astuple
 
 from burstmesh.mesh.all_reduce import find_exact_cover
-from burstmesh.mesh.messages import Heartbeat, Plan, RateReport
+from burstmesh.mesh.messages import Heartbeat, Plan
 from burstmesh.mesh.planning.delivery import is_assignment_finished
+from burstmesh.monitoring.link_meter import get_link_capacities
 from burstmesh.monitoring.step_metrics import LabWork
 from burstmesh.pool.usage import CoreTime
 
@@ -52,7 +53,7 @@ class WorkLedger:
             if name in probed_names and not shard_counts[name]:
                 unused_share = 1 - early_counts[name] / max(1, delivered[name])
             heartbeat = self._peers.get(name) or Heartbeat()
-            load, speed = heartbeat.load, heartbeat.speed
+            load, (uplink, downlink) = heartbeat.load, get_link_capacities(heartbeat, self._peers)
             labs[name] = LabWork(
                 shard_count=shard_counts[name],
                 worker_gb_seconds=round(byte_seconds[name] / 1e9, 3),
@@ -62,8 +63,8 @@ class WorkLedger:
                 transfer_core_seconds=round(transfer_s, 3),
                 sent_bytes=load.sent_bytes,
                 received_bytes=load.received_bytes,
-                uplink_seconds=_compute_link_seconds(load.sent_bytes, speed.uplink),
-                downlink_seconds=_compute_link_seconds(load.received_bytes, speed.downlink),
+                uplink_seconds=_compute_link_seconds(load.sent_bytes, uplink),
+                downlink_seconds=_compute_link_seconds(load.received_bytes, downlink),
                 peer_thread=load.thread_name,
                 peer_seconds=round(load.thread_s, 4),
             )
@@ -78,8 +79,8 @@ class WorkLedger:
         return counts
 
 
-def _compute_link_seconds(byte_count: int, rate: RateReport) -> float:
-    return round(byte_count / rate.bytes_per_s, 4) if rate.bytes_per_s else 0.0
+def _compute_link_seconds(byte_count: int, bytes_per_s: float | None) -> float:
+    return round(byte_count / bytes_per_s, 4) if bytes_per_s else 0.0
 
 
 def count_unused_shards(plan: Plan, shard_count: int, delivered: Counter[str]) -> Counter[str]:

@@ -6,6 +6,7 @@ import logging
 import secrets
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.members import (
@@ -13,17 +14,20 @@ from burstmesh.config.members import (
     format_address,
     parse_address,
 )
+from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
+from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.context import NodePorts, NodeSettings
+from burstmesh.monitoring.dashboard import DashboardData
 from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import Monitor
-from burstmesh.monitoring.status import serve_status
+from burstmesh.monitoring.status import STARTING_SOCKET_NAME, serve_status
 from burstmesh.monitoring.step_recorder import StepRecorder
 from burstmesh.monitoring.timeline import TimelineRecorder
 from burstmesh.net.member_network import MemberNetwork
@@ -58,8 +62,15 @@ logger = logging.getLogger(__name__)
 
 
 class Peer:
-    def __init__(self, opened: OpenedPeer) -> None:
-        self._opened = opened
+    def __init__(
+        self,
+        opened: OpenedPeer,
+        dashboard: DashboardData,
+        close_starting_socket: Callable[[], None],
+    ) -> None:
+        self._opened, self._dashboard = opened, dashboard
+        self._close_starting_socket = close_starting_socket
+        dashboard.history.read_record = opened.stored.store.log.read_record
         self._dials: dict[str, Link] = {}
         self._errors: dict[str, str] = {}
 
@@ -116,6 +127,7 @@ class Peer:
             transport.serve("worker", PILOT_PROTOCOL, self._workers.pilots)
             logger.info("%s starts after step %d", config.name, node.replica.head.step)
             async with serve_status(directory, self._monitor.get_status), control.serve_requests():
+                self._close_starting_socket()
                 node.start()
                 self._restore_vote_digest()
                 self._raise_format_version()
@@ -132,6 +144,10 @@ class Peer:
                         opened.state_cache.keeps_files = True
                         return upgrade.program
                     await asyncio.sleep(POLL_INTERVAL_S)
+        except asyncio.CancelledError:
+            if node.is_finished:
+                self._dashboard.final_status = self._monitor.get_status()
+            raise
         finally:
             notice_task.cancel()
             route_task.cancel()
@@ -272,9 +288,16 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     with lock_peer_directory(peer_directory), contextlib.ExitStack() as resources:
         load_upgrades(peer_directory).check_version(get_version())
-        opened = OpenedPeer(peer_directory, options, resources)
-        peer = Peer(opened)
-        with serve_metrics(peer_directory, opened.config.metrics.listen) as metrics_url:
+        address, dashboard = (
+            load_peer_config(peer_directory).metrics.listen,
+            DashboardData(peer_directory),
+        )
+        with (
+            serve_metrics(peer_directory, address, dashboard) as metrics_url,
+            contextlib.ExitStack() as starting,
+        ):
+            starting.enter_context(hold_socket(peer_directory / STARTING_SOCKET_NAME))
+            peer = Peer(OpenedPeer(peer_directory, options, resources), dashboard, starting.close)
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
             except DivergenceError as error:

@@ -302,4 +302,10 @@ def _print_amendments(peer_directory: Path) -> None:
     if approval and not (approval.is_withdrawn or is_equivalent(approval.amendments, committed)):
         is_outstanding = approval.is_outstanding(history)
         outcome = "waits for a majority" if is_outstanding else "has lapsed or been superseded"
-        print(f"# This lab's approval of another list {outcome}.")
+        has_committed = any(
+            is_equivalent(approval.amendments, amendments)
+            for step, amendments in history.changes.items()
+            if step > (approval.base_step or 0)
+        )
+        if is_outstanding or not has_committed:
+            print(f"# This lab's approval of another list {outcome}.")

@@ -3,7 +3,11 @@
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 30000;
+const MAX_DATA_AGE_MS = 3 * POLL_INTERVAL_MS;
 const CHART_CONFIG = { responsive: true, displayModeBar: false };
+
+let latestData = null;
+let receivedAt = performance.now();
 
 function formatNumber(value, digitCount = 0, scale = 1, unit = "") {
   if (value === null || value === undefined) return "-";
@@ -56,30 +60,35 @@ function createMemberRow(member, leader) {
   return row;
 }
 
-function drawChart(id, curves, rangemode) {
+function drawChart(id, curves, rangemode, hasSteps) {
   const traces = Object.entries(curves).map(([name, { steps, values }]) => ({
     name, x: steps, y: values, mode: steps.length < 50 ? "lines+markers" : "lines",
   }));
+  const visible = traces.some((trace) => trace.x.length);
+  const fixedrange = matchMedia("(pointer: coarse)").matches; // A swipe scrolls the page.
+  const emptyText = hasSteps ? "No timed steps yet" : "No steps yet";
   const layout = {
-    height: 250,
-    margin: { l: 44, r: 8, t: 8, b: 40 },
-    xaxis: { title: { text: "Step" }, zeroline: false },
-    yaxis: { rangemode },
-    legend: { x: 1, xanchor: "right" },
+    margin: { l: 44, r: 8, t: 28, b: 40 },
+    xaxis: { title: { text: "Step" }, zeroline: false, visible, fixedrange },
+    yaxis: { rangemode, visible, fixedrange },
+    dragmode: fixedrange ? false : "zoom",
+    annotations: visible ? [] : [{ text: emptyText, showarrow: false, xref: "paper", yref: "paper" }],
+    legend: { orientation: "h", x: 1, xanchor: "right", y: 1, yanchor: "bottom" },
     uirevision: id, // An update keeps the user's zoom.
   };
   Plotly.react(id, traces, layout, CHART_CONFIG);
 }
 
-function renderPage({ status, curves, is_healthy, remaining_s, open_steps }) {
+function renderPage({ status, curves, headline, remaining_s, open_steps }) {
   document.title = `${status.name}: step ${formatNumber(status.step)}`;
   setText("name", `${status.name} (${status.role})`);
-  setText("health", is_healthy ? "healthy" : "unhealthy", is_healthy ? "healthy" : "error");
-  setText("step", `${formatNumber(status.step)} of ${formatNumber(status.last_step)}`);
-  document.getElementById("progress").value = status.last_step ? status.step / status.last_step : 1;
+  setText("health", ...headline);
+  setText("step", `${formatNumber(status.step)} of ${formatNumber(status.run_last_step)}`);
+  document.getElementById("progress").value = status.run_last_step ? status.step / status.run_last_step : 1;
   setText("loss", formatNumber(status.loss, 4));
   setText("held-out-loss", formatNumber(status.held_out_loss, 4));
-  setText("goodput", formatNumber(status.tokens_per_second));
+  setText("held-out-step", status.held_out_step ? `at step ${formatNumber(status.held_out_step)}` : "");
+  setText("goodput", formatNumber(status.state === "training" ? status.tokens_per_second : null));
   setText("remaining", formatDuration(remaining_s));
   setText("waiting-for", `${status.waiting_for} (${formatDuration(status.seconds_since_commit)})`);
   const progress = Object.entries(open_steps).map(([step, text]) => `${step}: ${text}`);
@@ -89,18 +98,41 @@ function renderPage({ status, curves, is_healthy, remaining_s, open_steps }) {
   setText("pool-events", formatCounts(status.pool.counters));
   const rows = status.members.map((member) => createMemberRow(member, status.leader));
   document.getElementById("members").replaceChildren(...rows);
-  drawChart("loss-chart", { training: curves.loss, "held-out": curves.held_out_loss }, "normal");
-  drawChart("goodput-chart", { "tokens/s": curves.tokens_per_second }, "tozero");
+  drawChart("loss-chart", { training: curves.loss, "held-out": curves.held_out_loss }, "normal", status.step);
+  drawChart("goodput-chart", { "tokens/s": curves.tokens_per_second }, "tozero", status.step);
+}
+
+function renderOutage() {
+  document.querySelector("main").classList.add("stale");
+  const age = `data from ${formatDuration((performance.now() - receivedAt) / 1000)} ago`;
+  if (["finished", "paused"].includes(latestData?.status.state)) {
+    setText("data-age", `(the peer no longer answers; ${age})`);
+    return;
+  }
+  setText("health", "the peer does not answer", "error");
+  setText("data-age", latestData ? `(${age})` : "");
+  setText("goodput", "-");
+  setText("remaining", "-");
 }
 
 async function pollPeer() {
+  // A paused peer accepts the connection, so its request fails only at the timeout.
+  const timer = setInterval(() => {
+    if (performance.now() - receivedAt > MAX_DATA_AGE_MS) renderOutage();
+  }, POLL_INTERVAL_MS);
   const data = await fetch("dashboard.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
     .then((response) => (response.ok ? response.json() : null))
     .catch(() => null);
+  clearInterval(timer);
   setTimeout(pollPeer, POLL_INTERVAL_MS);
-  document.querySelector("main").classList.toggle("stale", !data);
-  if (data) renderPage(data);
-  else setText("health", "the peer does not answer", "error");
+  if (!data) {
+    renderOutage();
+    return;
+  }
+  [latestData, receivedAt] = [data, performance.now()];
+  document.querySelector("main").classList.remove("stale");
+  setText("data-age", "");
+  renderPage(data);
 }
 
 pollPeer();

@@ -26,6 +26,7 @@ from burstmesh.directory.invitations import (
 from burstmesh.directory.sockets import PeerNotRunningError, connect_socket
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError, UnavailableError
+from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.status import SOCKET_NAME, serve_status
 from burstmesh.net.identity import load_member_credential
 from burstmesh.net.member_network import MemberNetwork
@@ -63,7 +64,8 @@ async def complete_founding(directory: Path) -> bool:
 
     wait_for_founders = _collect_founders if accepts_founders(directory) else _wait_for_inviter
     async with serve_status(directory, lambda: status):
-        await wait_for_founders(directory, report_wait)
+        with serve_metrics(directory, load_peer_config(directory).metrics.listen):
+            await wait_for_founders(directory, report_wait)
     adopt_copied_founders(directory)
     return True
 

@@ -1,0 +1,139 @@
+"""What a peer reports while it starts, waits for others, or stops."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedReport
+from burstmesh.monitoring.link_meter import get_link_capacities
+from burstmesh.monitoring.metrics_server import serve_metrics
+from burstmesh.monitoring.monitor import MIN_STALL_S
+from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.step_metrics import compute_typical_step_s
+from tests.monitoring.test_monitoring import fetch_url
+from tests.peer.test_approvals import approve_list
+from tests.support.deployment import reserve_address
+from tests.support.meshes import run_peers, wait_until
+from tests.support.runs import CLI_COMMAND, create_run, run_cli, write_run
+
+
+def create_peers(tmp_path, worker_counts, **run_settings):
+    settings = MeshSettings(worker_counts=worker_counts)
+    return LocalMesh(create_run(tmp_path, **run_settings), tmp_path / "mesh", settings).peers
+
+
+def test_status_says_that_a_peer_is_starting(tmp_path):
+    def read_error():
+        return run_cli("status", peer.directory, expected_status=2).stderr
+
+    (peer,) = create_peers(tmp_path, [0])
+    (peer.directory / "run.toml").unlink()
+    os.mkfifo(peer.directory / "run.toml")  # The start blocks when it opens this file.
+    peer.start()
+    try:
+        wait_until(lambda: "is starting" in read_error())
+        assert all("is starting" in read_error() for _ in range(2))  # These find a full backlog.
+    finally:
+        peer.send_signal(signal.SIGKILL)
+        peer.wait_for_exit()
+    assert "no peer is running" in read_error()
+
+
+def test_peer_that_waits_for_founders_serves_its_health(tmp_path):
+    run_path, address = write_run(tmp_path), reserve_address()
+    run_cli(
+        "init", run_path, "--dir", tmp_path / "mesh", f"--peer=a={reserve_address()}", "--invite"
+    )
+    directory = tmp_path / "mesh" / "a"
+    run_cli("invite", directory, "bell")
+    with (directory / "peer.toml").open("a") as stream:
+        stream.write(f'\n[metrics]\nlisten = "{address}"\n')
+    with subprocess.Popen(
+        [*CLI_COMMAND, "peer", directory], stderr=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        try:
+            wait_until(lambda: "bell" in run_cli("status", directory, expected_status=2).stderr)
+            code, body = fetch_url(address, "/health")
+            assert code == 503 and "bell" in json.loads(body)["waiting_for"]
+            code, body = fetch_url(address, "/metrics")
+            assert code == 200 and "burstmesh_healthy 0" in body
+        finally:
+            process.kill()
+
+
+def test_wait_for_a_majority_is_the_start_phase(tmp_path):
+    first, second = create_peers(tmp_path, [1, 0])
+    with run_peers([], until_step=1, other_peers=[first]):
+        wait_until(
+            lambda: (
+                "is waiting for: no majority" in first.read_output()
+                if first.get_status()
+                else False
+            )
+        )
+        with run_peers([second], until_step=1):
+            wait_until(lambda: first.has_step(1))
+            # That line is logged only after a wait of MIN_STALL_S.
+            assert (
+                fetch_status(first.directory).latest_step.phase_seconds["start"]
+                >= MIN_STALL_S - 0.01
+            )
+
+
+def test_stalls_do_not_count_in_the_time_remaining():
+    assert compute_typical_step_s([0.1, 60]) == pytest.approx(0.1)
+    assert compute_typical_step_s([20, 40, 30, 600]) == 30
+
+
+def test_default_metrics_port_is_the_same_after_a_restart(tmp_path):
+    with (
+        serve_metrics(tmp_path, "127.0.0.1:0") as url,
+        serve_metrics(tmp_path, "127.0.0.1:0") as other_url,
+    ):
+        assert other_url != url
+    with serve_metrics(tmp_path, "127.0.0.1:0") as restarted_url:
+        assert restarted_url == url
+
+
+def test_stopping_peer_serves_its_final_status_to_an_open_page(tmp_path):
+    (peer,) = create_peers(tmp_path, [1], steps=2)
+    with run_peers([peer], until_step=2):
+        url = fetch_status(peer.directory).metrics_url
+
+        def has_stopped():
+            is_stopped = not (peer.directory / "status.sock").exists()
+            code, body = fetch_url(url, "/dashboard.json")
+            return is_stopped and code == 200 and json.loads(body)["headline"][0] == "finished"
+
+        assert not has_stopped()
+        peer.send_signal(signal.SIGTERM)
+        wait_until(has_stopped)
+
+
+def test_full_relay_gives_no_capacity_to_the_labs_behind_it():
+    links = LinkReport(live_members=("relay", "other"), relay_names={"other": "relay"})
+    heartbeat = Heartbeat(
+        links=links, speed=SpeedReport(uplink=RateReport(1e6), downlink=RateReport(2e6))
+    )
+    assert get_link_capacities(heartbeat, {"relay": Heartbeat()}) == (1e6, 2e6)
+    relay = Heartbeat(speed=SpeedReport(downlink=RateReport(2e6)))
+    assert get_link_capacities(heartbeat, {"relay": relay}) == (None, 2e6)
+
+
+def test_committed_approval_is_not_listed_as_lapsed(tmp_path):
+    amendments = [{"from_step": 1, "steps": 100}]
+    first, second, third = peers = create_peers(tmp_path, [1, 0, 0], amendments=amendments)
+    with run_peers(peers, until_step=1):
+        pass
+    text = (
+        "[[amendments]]\nfrom_step = 1\nsteps = 100\n[[amendments]]\nfrom_step = 50\nsteps = 200\n"
+    )
+    for peer in (first, second):
+        approve_list(peer, text)
+    with run_peers(peers, until_step=6):
+        listing = run_cli("amend", third.directory, "--list").stdout
+    assert "steps = 200" in listing and "lapsed" not in listing
