@@ -88,6 +88,12 @@ def list_added_streams(amendments: Amendments) -> list[AddedStream]:
     return streams
 
 
+def get_first_context_length(run: RunConfig, stream: AddedStream) -> int:
+    """Return the context length of the step from which an amendment of `run` adds `stream`."""
+    steps = (a.from_step for a in run.amendments if stream.name in get_stream_locations((a,)))
+    return run.get_settings(min(steps, default=1)).model.context_length
+
+
 def list_used_streams(run: RunConfig, step: int) -> list[AddedStream]:
     """Return the added streams that are in the mixture or the held-out set of `step`."""
     settings = run.get_settings(step)

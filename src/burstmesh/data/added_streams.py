@@ -129,7 +129,7 @@ class AddedStreams:
                 f"{_get_split(local).key} ({', '.join(local.files)}) hold other tokens than "
                 "those that were approved"
             )
-        return TokenStream(self._run, manifest, _get_split(local))
+        return TokenStream(self._run, manifest, _get_split(local), is_added=True)
 
 
 def _get_split(stream: AddedStream) -> Split:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from burstmesh.config.amendments import (
     AddedStream,
     find_dropped_streams,
+    get_first_context_length,
     list_added_streams,
     list_used_streams,
     map_added_streams,
@@ -185,7 +186,8 @@ class Corpus:
             if amendment.from_step > step and has_model_change:
                 self._check_lengths(run, amendment.from_step)
         for new_stream in new_streams:
-            self.added_streams.open_stream(new_stream).check_headers()
+            context_length = get_first_context_length(run, new_stream)
+            self.added_streams.open_stream(new_stream).check_headers(context_length)
         if new_streams:
             added = self.open_added_streams(run, step)
             accepted = [*self.streams, *(s for key, s in added.items() if key not in new_streams)]
@@ -385,7 +387,7 @@ def open_corpus(
             check_dtype(run, corpus.manifest)
             check_llmc_versions(corpus.manifest)
             for stream in corpus.streams:
-                stream.check_headers()
+                stream.check_headers(run.model.context_length)
     except InputError as error:
         if not was_present and not isinstance(error, UnavailableError):
             path.unlink(missing_ok=True)  # It would contradict the corrected corpus.

@@ -42,8 +42,11 @@ logger = logging.getLogger(__name__)
 class TokenStream:
     """The concatenation of the files of `split`."""
 
-    def __init__(self, run: RunConfig, manifest: Manifest, split: Split) -> None:
-        self.split, self._key, patterns = split, split.key, split.patterns
+    def __init__(
+        self, run: RunConfig, manifest: Manifest, split: Split, is_added: bool = False
+    ) -> None:
+        """With `is_added`, the run's first context length may never apply to the stream."""
+        self.split, self._key = split, split.key
         self._context_length = run.model.context_length
         self._manifest = manifest
         self._vocab_size = run.model.vocab_size
@@ -65,10 +68,14 @@ class TokenStream:
         self.has_flags = self._masks_documents or self._masks.has_masks
         """Whether `read_sequence` can set flag bits."""
         self.sequence_count = self.count_sequences(run.model.context_length)
-        if self.sequence_count < 1:
+        if not is_added:
+            self._check_size(run.model.context_length)
+
+    def _check_size(self, context_length: int) -> None:
+        if self.count_sequences(context_length) < 1:
             raise InputError(
-                f"{self._key} ({', '.join(patterns)}) hold {self.token_count} tokens, but a "
-                f"sequence needs model.context_length + 1 = {run.model.context_length + 1}"
+                f"{self._key} ({', '.join(self.split.patterns)}) hold {self.token_count} tokens, "
+                f"but a sequence needs model.context_length + 1 = {context_length + 1}"
             )
 
     def count_sequences(self, context_length: int) -> int:
@@ -117,11 +124,12 @@ class TokenStream:
             for index, entry in enumerate(self._entries, self._first_file_index)
         ]
 
-    def check_headers(self) -> None:
+    def check_headers(self, context_length: int) -> None:
         """Refuse files that are unfinished or contradict their format, and a legacy listing.
 
-        It applies to a new run or source only.
+        It applies to a new run or source only, whose first step has `context_length`.
         """
+        self._check_size(context_length)
         if self._is_legacy_listing:
             raise InputError(
                 f"{self._manifest.path} omits, adds or reorders files that match {self._key}; "
@@ -135,16 +143,16 @@ class TokenStream:
             elif array.format == "empty":
                 check_empty_file(self.files[index], token_suffixes)
             hashes = self._manifest.read_hashes(self._first_file_index + index)
-            check_constant_runs(self.files[index], array, hashes, self._context_length)
+            check_constant_runs(self.files[index], array, hashes, context_length)
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
         self._masks.check_new_stream()
-        if self.is_packed and (packing := self._get_packing(self._context_length)).divided_count:
+        if self.is_packed and (packing := self._get_packing(context_length)).divided_count:
             logger.warning(
                 "%s: %d of %d conversations exceed model.context_length = %d; each is divided, "
                 "so its later answers are trained on without its start",
                 *(self._key, packing.divided_count, packing.conversation_count),
-                self._context_length,
+                context_length,
             )
 
     def verify_file_ends(self, index: int) -> None:

@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunSource
-from burstmesh.config.amendments import list_added_streams
+from burstmesh.config.amendments import get_first_context_length, list_added_streams
 from burstmesh.config.locations import check_local_path
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import find_dropped_splits, open_corpus
@@ -45,7 +45,9 @@ def write_manifest(
     added = corpus.open_added_streams(run, step)
     streams = [*corpus.streams, *added.values()]
     paths = dict.fromkeys(corpus.streams, path)
+    lengths = dict.fromkeys(corpus.streams, run.model.context_length)
     for added_stream, stream in added.items():
+        lengths[stream] = get_first_context_length(run, added_stream)
         paths[stream] = corpus.added_streams.manifests.get_path(added_stream.digest or "")
     has_names = bool(run.data.sources or any(not stream.is_held_out for stream in added))
     for stream in streams:
@@ -54,7 +56,8 @@ def write_manifest(
         name = f"source {stream.split.name}" if has_names else "training"
         if stream.split.is_held_out:
             name = f"held-out {stream.split.name}".strip()
-        print(f"{name}: {stream.token_count:,} tokens, {stream.sequence_count:,} sequences")
+        sequence_count = stream.count_sequences(lengths[stream])
+        print(f"{name}: {stream.token_count:,} tokens, {sequence_count:,} sequences")
     for split in corpus.unopened_splits:
         print(f"{split.key}: dropped, and gone or changed")
     for added_stream in list_added_streams(run.amendments):
