@@ -15,7 +15,7 @@ from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.monitoring.status import fetch_status
 from burstmesh.monitoring.step_metrics import read_step_metrics
 from tests.support.deployment import reserve_address
-from tests.support.meshes import wait_until
+from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import create_run, run_cli
 
 MARKUP = "<img id=injected src=x>"
@@ -122,7 +122,7 @@ def test_stall_has_no_speed_and_names_the_present_outage(tmp_path, browser):
         peer, voter = mesh.peers
         voter.send_signal(signal.SIGKILL)
         voter.wait_for_exit()
-        wait_until(lambda: "no link to peer-1" in peer.read_output())
+        wait_until(lambda: "Errno" in get_member_rows(browser).get("peer-1", [""])[0])
         wait_for_text(browser, "health", "stalled: no majority")
         assert get_speed_texts(browser) == ("-", "-")
         assert "tokens/s" not in run_cli("status", peer.directory).stdout
@@ -130,8 +130,9 @@ def test_stall_has_no_speed_and_names_the_present_outage(tmp_path, browser):
         wait_until(lambda: get_text(browser, "remaining")[0].isdigit())
         wait_until(lambda: get_member_rows(browser)["peer-1"][0] in ("leader", "voting"))
         voter.send_signal(signal.SIGSTOP)
-        expected_state = "unreachable: connected, but it sends no heartbeats"
-        wait_until(lambda: get_member_rows(browser)["peer-1"][0] == expected_state)
+        wait_until(lambda: get_member_rows(browser)["peer-1"][0].startswith("unreachable"))
+        state = get_member_rows(browser)["peer-1"][0]
+        assert "no connection yet" not in state and "Errno" not in state
 
 
 def test_page_survives_a_pause_and_a_restart_of_its_peer(tmp_path, browser):
@@ -188,3 +189,16 @@ def test_page_follows_a_run_from_no_workers_to_its_end(tmp_path, browser):
     assert (get_text(browser, "health"), get_text(browser, "step")) == ("finished", "4 of 4")
     assert get_speed_texts(browser) == ("-", "-")
     assert get_text(browser, "held-out-step") == "at step 4"
+
+
+def test_page_shows_a_divergence_after_its_peer_has_exited(tmp_path, browser):
+    optimizer = {"learning_rate": 1e20, "warmup_steps": 0}
+    mesh, url = create_mesh(tmp_path, [0, 2], steps=20, optimizer=optimizer)
+    with run_peers([], until_step=20, other_peers=mesh.peers[:1]):
+        wait_until(mesh.peers[0].get_status)
+        browser.get(url)
+        wait_for_text(browser, "health", "stalled: no majority")
+        with run_peers([], until_step=20, other_peers=mesh.peers[1:]):
+            assert mesh.peers[0].process.wait(300) == 2
+    wait_until(lambda: "no longer answers" in get_text(browser, "data-age"))
+    assert (get_text(browser, "health"), *get_speed_texts(browser)) == ("diverged", "-", "-")

@@ -44,7 +44,7 @@ class DashboardData:
     def __init__(self, peer_directory: Path) -> None:
         self.history = StepHistory(peer_directory)
         self.final_status: PeerStatus | None = None
-        """Set by a peer that stops at its last step."""
+        """Set by a peer that stops at its last step, or because the run has diverged."""
         self._polled_at = -math.inf
         self._has_sent_final_status = threading.Event()
 

@@ -231,6 +231,6 @@ def serve_metrics(
     with server:
         try:
             yield f"http://{format_address(host, server.server_address[1])}"
-            dashboard_data.wait_for_final_poll()
         finally:
+            dashboard_data.wait_for_final_poll()
             server.shutdown()

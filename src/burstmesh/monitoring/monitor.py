@@ -61,6 +61,8 @@ class Monitor:
     ) -> None:
         self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
         self.relay_errors: Mapping[str, str] = {}
+        self.divergence: str | None = None
+        """The error with which the peer is about to exit."""
         self._run = run
         self._node = node
         self._pool = pool
@@ -219,7 +221,7 @@ class Monitor:
 
     def _get_state(self) -> RunState:
         node = self._node
-        if node.is_finished and node.faults.loss_halt.verdict:
+        if self.divergence or (node.is_finished and node.faults.loss_halt.verdict):
             return "diverged"
         if self._is_paused():
             return "paused"
@@ -291,6 +293,8 @@ class Monitor:
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
     def _describe_wait(self) -> str:
+        if self.divergence:
+            return f"a rescue: {self.divergence}"
         if self._is_paused():
             return f"nothing: paused at --until-step {self._node.driver.last_step}"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")

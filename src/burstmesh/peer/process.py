@@ -145,7 +145,7 @@ class Peer:
                         return upgrade.program
                     await asyncio.sleep(POLL_INTERVAL_S)
         except asyncio.CancelledError:
-            if node.is_finished:
+            if node.is_finished or self._monitor.divergence:
                 self._dashboard.final_status = self._monitor.get_status()
             raise
         finally:
@@ -200,7 +200,7 @@ class Peer:
             save_members=opened.save_members,
             pin_members=self._pin_members,
             on_commit=self._handle_commit,
-            on_divergence=lambda message: self._runtime.fail(DivergenceError(message)),
+            on_divergence=self._handle_divergence,
         )
         core = PeerCore(
             settings,
@@ -221,6 +221,10 @@ class Peer:
     def _handle_commit(self, record: StepRecord) -> None:
         self._opened.state_cache.record_step(self._node.replica.state)
         self._monitor.handle_commit(record)
+
+    def _handle_divergence(self, message: str) -> None:
+        self._monitor.divergence = message
+        self._runtime.fail(DivergenceError(message))
 
     def _connect_member(self, member: Member, handler: LinkHandler) -> Link:
         self._monitor.record_dial_result(member.name)

@@ -105,7 +105,7 @@ function renderPage({ status, curves, headline, remaining_s, open_steps }) {
 function renderOutage() {
   document.querySelector("main").classList.add("stale");
   const age = `data from ${formatDuration((performance.now() - receivedAt) / 1000)} ago`;
-  if (["finished", "paused"].includes(latestData?.status.state)) {
+  if (["finished", "paused", "diverged"].includes(latestData?.status.state)) {
     setText("data-age", `(the peer no longer answers; ${age})`);
     return;
   }
