@@ -48,6 +48,7 @@ def test_start_retries_failed_directory_fsync(tmp_path, monkeypatch, caplog):
 
 
 def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog):
+    (tmp_path / "peer.toml").write_text('name = "a"\n')
     monkeypatch.setattr(process, "OpenedPeer", Mock(side_effect=InputError("lock acquired")))
     inject_error_once(monkeypatch, "open", errno.ENOSPC)
     with pytest.raises(InputError, match="lock acquired"):
