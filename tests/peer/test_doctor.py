@@ -1,10 +1,12 @@
 """`doctor` names each fault of a lab's set-up, and what to change."""
 
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from burstmesh.doctor.checks import check_peer
+from burstmesh.doctor.links import LinkProbe
 from tests.support.deployment import reserve_address
 from tests.support.running_peers import wait_for_status
 from tests.support.runs import CLI_COMMAND, append_text, run_cli, write_run
@@ -78,3 +80,34 @@ def test_init_refuses_a_relay_at_the_address_of_a_member(deployment):
     options = ["--peer=a=a.invalid:7000", "--peer=b", "--relay=hub=a.invalid:7000"]
     arguments = ["init", deployment.run_path, "--dir", deployment.directory, *options]
     assert "the address of member a" in run_cli(*arguments, expected_status=2).stderr
+
+
+def test_loopback_listener_of_a_public_address_is_reported(deployment):
+    port = reserve_address().rpartition(":")[2]
+    deployment.run_init(f"--peer=a=lab.invalid:{port}")
+    path = deployment.directory / "a/peer.toml"
+    path.write_text(path.read_text().replace("0.0.0.0:", "127.0.0.1:"))
+    findings = check_peer(path.parent, 1, 0.1)
+    assert any(f.level == "warning" and f"dial lab.invalid:{port}" in f.text for f in findings)
+
+
+def test_closed_address_is_reported_although_its_lab_dials(deployment, monkeypatch):
+    addresses = {name: reserve_address() for name in "ab"}
+    deployment.run_init(*(f"--peer={name}={address}" for name, address in addresses.items()))
+    path = deployment.directory / "b/peer.toml"
+    path.write_text(path.read_text().replace(addresses["b"], reserve_address()))
+    command = [*CLI_COMMAND, "doctor", path.parent, "--wait-s", "600"]
+    process = deployment.cleanups.enter_context(subprocess.Popen(command))
+    deployment.cleanups.callback(process.terminate)
+    # The probe's time ends once b has dialled.
+    clock, handle_open = SimpleNamespace(monotonic=lambda: 0), LinkProbe.handle_open
+
+    def record_open(probe, link):
+        handle_open(probe, link)
+        clock.monotonic = lambda: 1000
+
+    monkeypatch.setattr("burstmesh.doctor.links.time", clock)
+    monkeypatch.setattr(LinkProbe, "handle_open", record_open)
+    [finding] = [f for f in check_peer(deployment.directory / "a", 1, 1) if "link" in f.subject]
+    assert finding.level == "warning"
+    assert f"{addresses['b']} did not accept" in finding.text

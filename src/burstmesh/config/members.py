@@ -174,8 +174,12 @@ def get_listen_address(advertised_address: str) -> str:
     """Bind every interface, because a forwarder may own the address; but keep loopback local."""
     check_dialable_address(advertised_address)
     host, port = parse_address(advertised_address)
-    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
-    return format_address(host if is_loopback else "::" if ":" in host else "0.0.0.0", port)
+    wildcard_host = "::" if ":" in host else "0.0.0.0"
+    return format_address(host if is_loopback_host(host) else wildcard_host, port)
+
+
+def is_loopback_host(host: str) -> bool:
+    return host in ("localhost", "::1") or host.startswith("127.")
 
 
 def _load_member_file(path: Path) -> _MemberFile:

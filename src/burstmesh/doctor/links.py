@@ -87,6 +87,8 @@ class LinkProbe:
         self._dials: dict[tuple[str, bool], SocketLink] = {}
         self._errors: dict[tuple[str, bool], str] = {}
         """These two are by the member's name, and by whether the dial is direct."""
+        self._untested_names: set[str] = set()
+        """The members whose own address must still answer. A link that they dial does not count."""
 
     async def probe_links(self, wait_s: float | None) -> list[Finding]:
         """With `wait_s`, stay that long for the other labs' probes, and expect every link."""
@@ -102,6 +104,7 @@ class LinkProbe:
             if checks.config.listen:
                 with contextlib.suppress(InputError):  # The check of the ports has reported it.
                     network.transport.listen(checks.config.listen)
+            self._untested_names = {m.name for m in self._others if m.address and wait_s}
             deadline = time.monotonic() + (wait_s or PROBE_TIMEOUT_S)
             while time.monotonic() < deadline and (wait_s or not self._is_complete(network)):
                 self._dial_members(network)
@@ -109,6 +112,8 @@ class LinkProbe:
             return list(self._list_findings(network, is_strict=bool(wait_s)))
 
     def handle_open(self, link: Link) -> None:
+        if link is self._dials.get((link.remote.name, True)):
+            self._untested_names.discard(link.remote.name)
         if self._routes.get(link.remote.name, "") is not None:
             self._routes[link.remote.name] = link.get_statistics().relay_name
 
@@ -125,20 +130,28 @@ class LinkProbe:
 
     def _dial_members(self, network: MemberNetwork) -> None:
         for member in self._others:
-            if (name := member.name) in self._routes:
+            if (name := member.name) in self._routes and name not in self._untested_names:
                 continue
             if member.address and (name, True) not in self._dials:
                 self._dials[name, True] = network.transport.connect(
                     member.address, Identity("member", name), self._protocol, self
                 )
-            if (name, False) not in self._dials:
+            if name not in self._routes and (name, False) not in self._dials:
                 self._dials[name, False] = network.relays.connect(name, self._protocol, self)
 
     def _list_findings(self, network: MemberNetwork, is_strict: bool) -> Iterator[Finding]:
         own_member = self._checks.own_member
         for member in self._others:
             if member.name in self._routes:
-                yield _describe_link(own_member, member, self._routes[member.name])
+                relay_name = self._routes[member.name]
+                if member.name in self._untested_names and not relay_name:
+                    text = (
+                        f"direct, but only {member.name} can dial, since {member.address} did not "
+                        "accept a link; check its `listen` and both firewalls"
+                    )
+                    yield Finding("warning", f"link to {member.name}", text)
+                else:
+                    yield _describe_link(own_member, member, relay_name)
                 continue
             error = network.transport.refusals.get(member.name)
             if member.address or not own_member.address:

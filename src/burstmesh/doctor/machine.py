@@ -9,7 +9,12 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from burstmesh.config.members import MEMBERS_FILE_NAME, load_members, parse_address
+from burstmesh.config.members import (
+    MEMBERS_FILE_NAME,
+    is_loopback_host,
+    load_members,
+    parse_address,
+)
 from burstmesh.config.peer import load_peer_config, load_peer_run_config
 from burstmesh.data.corpus import Corpus
 from burstmesh.data.files import REQUEST_CONCURRENCY
@@ -180,7 +185,7 @@ class MachineChecks:
 
     def _check_ports(self) -> Iterator[Finding]:
         address, listen = self.own_member.address, self.config.listen
-        if address and not (listen and parse_address(listen)[1] == parse_address(address)[1]):
+        if address and not (listen and _is_listening_at(listen, address)):
             text = (
                 f"the others dial {address}, but listen in peer.toml is {listen or 'unset'}; "
                 "change it, unless a forwarder connects the two"
@@ -193,6 +198,11 @@ class MachineChecks:
                     yield Finding("ok", "ports", f"{value} is free")
                 except InputError as error:
                     yield Finding("error", "ports", f"{error}; change {key} in peer.toml")
+
+
+def _is_listening_at(listen: str, address: str) -> bool:
+    (listen_host, listen_port), (host, port) = parse_address(listen), parse_address(address)
+    return listen_port == port and (is_loopback_host(host) or not is_loopback_host(listen_host))
 
 
 def _format_size(byte_count: float) -> str:
