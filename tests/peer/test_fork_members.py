@@ -201,3 +201,24 @@ def test_listen_follows_a_new_address(histories, tmp_path, old_listen, address, 
     own = replace(own, address=address.format(old_port=own.address.rpartition(":")[2]))
     fork = fork_peer(parent, tmp_path / "moved", [own, *others])
     assert load_peer_config(fork.directory).listen == expected_listen
+
+
+def test_edited_address_stays_local_in_a_fork(histories, tmp_path):
+    first, second, _ = histories["grown"]
+    *others, last = committed = read_membership(first.directory)[1]
+    edited = (*others, replace(last, address=reserve_address()))
+    path = first.directory / "members.toml"
+    path.write_text(format_members(edited, read_membership(first.directory)[0]))
+    forks = [fork_peer(first, tmp_path / "a", edited), fork_peer(second, tmp_path / "b", committed)]
+    assert [read_membership(fork.directory)[1] for fork in forks] == [committed] * 2
+    assert load_members(tmp_path / "a/members.toml") == edited
+
+
+@pytest.mark.xfail(strict=True, reason="no lab can tell a shared file from its own copy")
+def test_labs_that_share_an_edited_address_agree(histories, tmp_path):
+    first, second, _ = histories["grown"]
+    members = load_members(first.directory / "members.toml")
+    step, committed = read_membership(second.directory)
+    (second.directory / "members.toml").write_text(format_members(committed, step))
+    forks = [fork_peer(first, tmp_path / "a", members), fork_peer(second, tmp_path / "b", members)]
+    assert read_membership(forks[0].directory) == read_membership(forks[1].directory)

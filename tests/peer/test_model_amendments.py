@@ -6,19 +6,21 @@ import signal
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh import api
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
+from burstmesh.config.peer import format_peer_config, load_peer_config
 from burstmesh.config.pool import PoolConfig
-from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.model.engines import create_engine
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.log_entries import LogEntry, abbreviate_record
 from burstmesh.storage.reader import StoredRun, read_steps, summarize_step
 from burstmesh.testbed.worker_events import count_faults, read_events
 from burstmesh.worker.planner import get_smallest_cap
-from tests.support.meshes import STANDARD_TABLE, run_schedule, wait_until
+from tests.support.meshes import STANDARD_TABLE, run_peers, run_schedule, wait_until
 from tests.support.oracle import compute_masked_losses, load_pretrained
 from tests.support.pilots import run_external_pool
 from tests.support.runs import append_text, generate_tokens, list_checksums, run_cli, write_run
@@ -147,3 +149,19 @@ def test_outvoted_lab_with_a_small_cap_follows_the_run(tmp_path):
     append_text(path, LONG_CONTEXT)
     run_reference(load_run_config(path), tmp_path / "reference", 1)
     assert list_checksums(small.directory) == list_checksums(tmp_path / "reference")
+
+
+def test_fork_starts_with_a_later_length_that_exceeds_its_cap(tmp_path):
+    path, fork = write_wide_run(tmp_path), tmp_path / "fork"
+    options = {"peer_count": 1, "worker_count": 1, "keep_interval_steps": 1}
+    api.run_local_mesh(load_run_config(path), tmp_path / "mesh", **options)
+    append_text(path, LONG_CONTEXT)
+    api.run_local_mesh(load_run_config(path), tmp_path / "mesh", until_step=3, **options)
+    run_cli("fork", tmp_path / "mesh/peer-0", "--step", 1, "--dir", fork)
+    assert "4096" in (fork / "run.toml").read_text()
+    config = load_peer_config(fork)
+    config = replace(config, launcher=replace(config.launcher, worker_memory=SMALL_CAP))
+    (fork / "peer.toml").write_text(format_peer_config(config))
+    with run_peers([LocalPeer(fork, [], [])], until_step=2):
+        pass
+    assert len(list_checksums(fork)) == 2

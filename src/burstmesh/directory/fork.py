@@ -28,6 +28,7 @@ from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
     ForkPoint,
     Member,
+    check_members,
     check_new_members,
     format_address,
     format_founders,
@@ -58,6 +59,7 @@ from burstmesh.directory.amendments import (
 from burstmesh.directory.approval_files import load_ledger, save_approval, save_ledger
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
+from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
 from burstmesh.directory.startup import lock_directory
@@ -191,6 +193,9 @@ def fork_run(
                 founding_step = members.fork_point.founding_step or 0
                 identity = replace(identity, fork_id=fork_id, founding_step=founding_step)
                 founders = new_members or load_members(source / FOUNDERS_FILE_NAME)
+                if members_path and not load_fork_id(members_path):
+                    founders = _revert_edited_addresses(source, founders)
+                    notes += _describe_edited_addresses(founders, members.pinned)
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))
@@ -244,6 +249,37 @@ def _load_new_members(members_path: Path, fetches: bool) -> Members:
     encodings = (ssl.PEM_cert_to_DER_cert(member.certificate.strip()) for member in members)
     texts = map(ssl.DER_cert_to_PEM_cert, encodings)
     return tuple(replace(m, certificate=text) for m, text in zip(members, texts, strict=True))
+
+
+def _revert_edited_addresses(source: Path, members: Members) -> Members:
+    """Return `members` with the committed address for each that is a local edit of `source`.
+
+    Every lab may have copied its own members.toml, and all must derive the same founders.
+    """
+    with contextlib.suppress(InputError):
+        committed = {m.name: m for m in read_membership(source)[1]}
+        local = {(m.name, m.address) for m in load_members(source / MEMBERS_FILE_NAME)}
+        kept = [m for m in members if m.name in committed]
+        kept = [m for m in kept if m.has_certificate(committed[m.name].certificate)]
+        founders = tuple(
+            replace(m, address=committed[m.name].address)
+            if len(kept) > 1 and m in kept and (m.name, m.address) in local
+            else m
+            for m in members
+        )
+        check_members(founders)
+        return founders
+    return members
+
+
+def _describe_edited_addresses(founders: Members, pinned: Members) -> list[str]:
+    return [
+        f"The address of {founder.name} is this lab's edit, so only {MEMBERS_FILE_NAME} has it, "
+        f"and {FOUNDERS_FILE_NAME} has the committed one, {founder.address or 'none'}. Give other "
+        f"labs that {FOUNDERS_FILE_NAME} for --members, instead of a copy of this lab's file."
+        for founder, member in zip(founders, pinned, strict=True)
+        if founder != member
+    ]
 
 
 def _load_founding_id(members_path: Path, stored: StoredRun, step: int) -> str:

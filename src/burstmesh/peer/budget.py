@@ -33,6 +33,7 @@ from burstmesh.peer.memory_use import (
     estimate_first_start_bytes,
     estimate_peer_memory,
 )
+from burstmesh.peer.startup_checks import list_accepted_amendments
 from burstmesh.runtime import Runtime
 from burstmesh.storage.reader import find_data
 from burstmesh.storage.space import free_needed_space
@@ -79,7 +80,7 @@ class PeerBudget:
     ) -> None:
         """`engine` and `plan` are those of `run.model`.
 
-        Raise InputError if a model of `run` does not fit, unless its amendment is committed. A peer
+        Raise InputError if a model of `run` does not fit, unless its amendment is accepted. A peer
         must be able to start and to vote, whatever the others have committed.
         """
         self._directory, self._config, self._run = directory, config, run
@@ -89,10 +90,12 @@ class PeerBudget:
         counts = os.environ.get(LOCAL_MESH_VARIABLE, f"1 {local_count}")
         self._peer_count, self._worker_count = map(int, counts.split())
         committed = replace(run, amendments=())
+        accepted = committed.amendments
         with contextlib.suppress(InputError, OSError):  # Recovery reports or repairs that.
             committed = replace(run, amendments=read_committed_amendments(directory).amendments)
-        known = {(a.from_step, a.model) for a in committed.amendments}
-        known_batches = {(a.from_step, a.batch) for a in committed.amendments}
+            accepted = list_accepted_amendments(directory, run)
+        known = {(a.from_step, a.model) for a in accepted}
+        known_batches = {(a.from_step, a.batch) for a in accepted}
         has_new_batch = any(
             (a.from_step, a.batch) not in known_batches for a in run.amendments if a.batch
         )
@@ -106,8 +109,9 @@ class PeerBudget:
                 self._start_bytes = 0
         required = run if has_new_batch or len(steps) > 1 else replace(run, amendments=())
         sizings = [self._size_model(required, step) for step in steps]
-        with contextlib.suppress(InputError):
-            sizings.append(self._size_model(run, 0))
+        for step in (0, *(a.from_step for a in model_amendments if a not in committed.amendments)):
+            with contextlib.suppress(InputError):
+                sizings.append(self._size_model(run, step))
         for step in (0, *(a.from_step for a in committed.amendments if a.model)):
             with contextlib.suppress(InputError):
                 sizings.append(self._size_model(committed, step))

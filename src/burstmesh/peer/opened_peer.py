@@ -55,6 +55,7 @@ from burstmesh.peer.vote_digest import (
 )
 from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.log_entries import get_record_hash
+from burstmesh.storage.lone_member import LostStepError
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.state import TrainingState
 
@@ -199,6 +200,11 @@ class OpenedPeer:
                 "another record of that step, so this directory has trained apart from those "
                 f"members; delete {self.stored.directory}, and start the peer again"
             )
+        # The pinned hash lets a lone member recompute only the step of the change itself.
+        is_lone = len(members) == len(self.founders) == 1
+        if is_lone and record_hash and step > self.stored.store.log.head.step + 1:
+            cause = f"{path} names a change in step {step}, but the log ends before that step"
+            raise LostStepError(cause, self.stored.restored.head.step, has_pinned_change=True)
         return Membership(
             self.own_member,
             self.founders,

@@ -7,9 +7,9 @@ from pathlib import Path
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.members import MEMBERS_FILE_NAME, Member
+from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, Member, load_fork_id
 from burstmesh.config.peer import PeerConfig
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.files import NoMatchError
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
@@ -41,12 +41,22 @@ def find_own_member(directory: Path, credential: Credential, members: Sequence[M
     )
 
 
+def list_accepted_amendments(directory: Path, run: RunConfig) -> Amendments:
+    """Return the amendments that a start does not refuse for lack of memory.
+
+    A fork's `run` has those that its parent committed later. `amend` checks this lab's own.
+    """
+    path = directory / FOUNDERS_FILE_NAME
+    is_fork = path.exists() and load_fork_id(path)
+    return run.amendments if is_fork else read_committed_amendments(directory).amendments
+
+
 def plan_worker_memory(
     directory: Path, run: RunConfig, engine: Engine, launcher: LauncherConfig, worker_count: int
 ) -> MemoryPlan:
     memory_plan = plan_memory(run, engine, launcher.memory_cap_bytes)
     if any(amendment.model for amendment in run.amendments):
-        known = read_committed_amendments(directory).amendments
+        known = list_accepted_amendments(directory, run)
         check_amended_memory(run, known, launcher.memory_cap_bytes)
     if launcher.kind == "local" and worker_count:
         check_local_workers(run, launcher)

@@ -16,9 +16,11 @@ _FIXED_LONE_STATUS_FORMAT_VERSION = 4
 
 
 class LostStepError(InputError):
-    def __init__(self, cause: str, restored_step: int) -> None:
+    def __init__(self, cause: str, restored_step: int, has_pinned_change: bool = False) -> None:
         """`restored_step` is the last step whose state the directory still reconstructs."""
         remedy = "delete PEER_DIR/data to train again from step 1"
+        if has_pinned_change:  # Its members.toml outlives data/.
+            remedy = "run `burstmesh init PEER_DIR/run.toml --peer NAME --dir NEW_DIR`"
         if restored_step:
             remedy = f"run `burstmesh fork PEER_DIR --step {restored_step} --dir NEW_DIR`"
         super().__init__(

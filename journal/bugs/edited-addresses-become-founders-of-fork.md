@@ -1,0 +1,12 @@
+# Edited addresses became the founders' addresses of a fork
+
+- **Found by** an independent tester (a model).
+- **Symptom.** After `fork --members` with each lab's own members.toml, equal `members` commands had different digests, and an approved one
+  replaced the other labs' edits.
+- **Cause.** founders.toml got the file's addresses, which the digest of a change covers and the handshake does not.
+- **Fix.** If several members are kept, an address that equals the lab's local edit goes only into members.toml, and `fork` says so. A
+  founders.toml is taken as it is. Always using the committed address was rejected: new labs must learn a moved member's address. Comparing
+  addresses in the handshake would stop existing forks.
+- **Cost.** Labs that share one file now disagree if it has an address that only some of them have edited. No lab can tell that file from
+  its own copy, so `fork` advises passing its founders.toml on.
+- **Tests.** `test_edited_address_stays_local_in_a_fork`.
