@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import adopt_numerics_version, adopt_pinned_commit, load_run_config
-from burstmesh.config.locations import check_local_path, resolve_source
+from burstmesh.config.locations import check_local_path, map_sources, resolve_source
 from burstmesh.config.peer import StorageConfig, is_peer_directory
 from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import parse_size
@@ -84,6 +84,7 @@ def run_local_mesh(
         storage=storage if keep_interval_steps else None,
         until_step=until_step,
     )
+    run = map_sources(run, lambda source: resolve_source(source, Path.cwd()))
     if count_peer_directories(path):
         stored_run = load_run_config(path / "peer-0" / "run.toml")
         run = adopt_pinned_commit(adopt_numerics_version(run, stored_run), stored_run)

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from burstmesh.config.peer import StorageConfig
+from burstmesh.config.run import MUON_RESOLUTION
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from tests.support.runs import create_run, run_cli, write_run
 
@@ -110,15 +111,17 @@ def test_a_gradient_delay_hides_the_all_reduce(tmp_path):
     assert delayed["roofline_s"] <= delayed["step_s"] < 0.8 * synchronous["step_s"]
 
 
-def test_muon_lengthens_the_optimizer_pass(tmp_path):
+@pytest.mark.parametrize("resolution", [16, None], ids=["stated", "default"])
+def test_muon_lengthens_the_optimizer_pass(tmp_path, resolution):
     settings = {"model": MODEL_355M, "batch": {"sequences": 32}}
     adamw, muon = (
         get_prediction(
-            write_run(tmp_path, optimizer={"name": name, "gradient_resolution": 16}, **settings),
-            "--gflops=900",
-            "--workers=32",
+            write_run(tmp_path, optimizer=optimizer, **settings), "--gflops=900", "--workers=32"
         )
-        for name in ("adamw", "muon")
+        for optimizer in (
+            {"name": "adamw", "gradient_resolution": resolution or MUON_RESOLUTION},
+            {"name": "muon"} | ({"gradient_resolution": resolution} if resolution else {}),
+        )
     )
     assert adamw["step_s"] < muon["step_s"] < adamw["step_s"] + 4
 

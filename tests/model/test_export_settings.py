@@ -240,3 +240,15 @@ def test_configured_separator_is_the_stop_token(tmp_path, is_corpus_deleted):
     if is_corpus_deleted:
         (tmp_path / "tokens.npy").unlink()
     assert load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1] == DOC
+
+
+@pytest.mark.parametrize("has_config", [False, True])
+def test_ordinary_separator_keeps_the_eos_token(tmp_path, has_config):
+    run = create_tokenized_run(tmp_path, document_masking=True, separator_token_id=BETA)
+    path = tmp_path / "source/tokenizer_config.json"
+    path.write_text(json.dumps({"eos_token": "<|endoftext|>"}))
+    for path in (tmp_path / "source").iterdir():
+        if path.name != "tokenizer.json" and not (has_config and "tokenizer" in path.name):
+            path.unlink()
+    tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert (tokenizer.eos_token_id, stop_ids) == (END_OF_TEXT, [BETA, END_OF_TEXT])

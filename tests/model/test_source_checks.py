@@ -4,14 +4,19 @@ import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 from tokenizers import Regex, Tokenizer, normalizers, pre_tokenizers
 
+from burstmesh.api import run_local_mesh
+from burstmesh.config.loader import format_run_config, load_run_config
+from burstmesh.config.locations import map_sources
 from burstmesh.data.tokenizer import describe_tokenizer_difference, train_tokenizer
+from burstmesh.storage.identity import claim_directory
 from burstmesh.storage.reader import find_data
 from tests.model.test_export import FINE_TUNING, save_tokenizer
 from tests.model.test_hub_sources import COMMIT, REFERENCE_OPTIONS, serve_repository
 from tests.support.pretrained import CONFIGS, save_model
-from tests.support.runs import run_cli, write_run
+from tests.support.runs import create_run, run_cli, write_run
 
 HUB_MODEL = FINE_TUNING | {"init_from": "lab/model"}
 
@@ -41,6 +46,60 @@ def test_offline_run_must_know_that_its_base_has_no_adapter(tmp_path):
     run_cli(*arguments, environment=environment)
     shutil.rmtree(tmp_path / "cache/models--lab--model/.no_exist")
     run_cli(*arguments, environment=environment)  # A run that has begun resumes.
+
+
+def test_offline_run_starts_from_the_cache_of_transformers(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    save_tokenizer(tmp_path / "source")
+    file_names = ["config.json", "model.safetensors", "tokenizer.json"]
+    environment = write_offline_cache(tmp_path, file_names)
+    arguments = (
+        write_run(tmp_path, model=HUB_MODEL),
+        *REFERENCE_OPTIONS,
+        "--dir",
+        tmp_path / "run",
+    )
+    result = run_cli("reference", *arguments, environment=environment)
+    assert "The run starts from the cached weights alone" in result.stderr
+
+
+def test_plan_caches_the_listing_for_a_complete_model_table(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    run = create_run(tmp_path, model=FINE_TUNING)
+    model = replace(run.model, init_from=f"lab/model@{COMMIT}")
+    (path := tmp_path / "run.toml").write_text(format_run_config(replace(run, model=model)))
+    with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
+        run_cli("plan", path, "--gflops=100", environment=environment)
+    assert list((tmp_path / "cache").rglob(f"burstmesh-listings/{COMMIT}.json"))
+
+
+def test_stored_sources_may_be_relative_to_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    save_tokenizer(tmp_path / "source")
+    settings = {"numerics_version": 5, "model": FINE_TUNING | {"init_from": "../source"}}
+    path = write_run(tmp_path / "configs", **settings, data={"tokenizer": "../source"})
+    command, offline = ("reference", path, "--dir", "run", "--processes=1"), {"HF_HUB_OFFLINE": "1"}
+    run_cli(*command, "--until-step=2")
+    # Commit 4aa466f6 accepted and stored these paths.
+    path.write_text(path.read_text().replace("../source", "source"))
+    directory, identity = find_data(tmp_path / "run")
+    claim_directory(directory, replace(identity, run=map_sources(identity.run, lambda _: "source")))
+    run_cli("export", "run", "--output", "model", environment=offline)
+    assert Tokenizer.from_file("model/tokenizer.json").token_to_id("alpha")
+    run_cli("verify", "run", "--recompute", 1, environment=offline)
+    run_cli(*command, "--until-step=3", environment=offline)
+    monkeypatch.chdir(tmp_path / "model")
+    run = load_run_config(path, find_data(tmp_path / "run")[1].run)
+    assert run.model.init_from == str(tmp_path / "source")
+
+
+def test_sources_of_the_api_are_relative_to_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    run = map_sources(create_run(tmp_path, steps=1, model=FINE_TUNING), lambda _: "source")
+    assert len(run_local_mesh(run, "mesh", peer_count=1, worker_count=1)) == 1
 
 
 def test_offline_run_must_compare_the_tokenizer_of_its_base(tmp_path):
@@ -94,3 +153,15 @@ def test_space_at_the_start_of_a_text_is_compared(is_equal):
         second.normalizer = normalizers.Sequence([second.normalizer, strip])
     assert (first.encode(" a").ids == second.encode(" a").ids) == is_equal
     assert (describe_tokenizer_difference(first, second) is None) == is_equal
+
+
+@pytest.mark.xfail(strict=True, reason="this cache equals that of a repository without an adapter")
+def test_adapter_that_the_cache_of_transformers_omits_is_refused(tmp_path):
+    save_model(tmp_path / "source", CONFIGS["llama"])
+    save_tokenizer(tmp_path / "source")
+    (tmp_path / "source/adapter_config.json").write_text("{}")
+    file_names = ["config.json", "model.safetensors", "tokenizer.json"]
+    environment = write_offline_cache(tmp_path, file_names)
+    options = (*REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+    path = write_run(tmp_path, model=HUB_MODEL)
+    run_cli("reference", path, *options, environment=environment, expected_status=2)

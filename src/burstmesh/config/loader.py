@@ -16,10 +16,17 @@ from burstmesh.config.locations import (
     resolve_path,
     resolve_patterns,
     resolve_source,
+    resolve_stored_source,
+    resolve_stored_sources,
 )
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_numerics_version
 from burstmesh.config.model_inputs import DECLARATION_KEYS, find_declaration_problem
-from burstmesh.config.pretrained import WEIGHTS_FILE_NAME, pin_revision, select_resumed_source
+from burstmesh.config.pretrained import (
+    WEIGHTS_FILE_NAME,
+    is_local_source,
+    pin_revision,
+    select_resumed_source,
+)
 from burstmesh.config.pretrained_shape import find_shape_conflict, read_pretrained_shape
 from burstmesh.config.run import NUMERICS_VERSION, ModelConfig, RunConfig, get_default_resolution
 from burstmesh.config.settings_checks import complete_amendments
@@ -56,11 +63,17 @@ def load_run_config(
     path = Path(path)
     table = read_toml(path)
     states_version = "numerics_version" in table
-    _add_numerics_version(table, path, resumed_run, founders_path)
+    peer_founders_path = _find_founders(path)
+    _add_numerics_version(table, path, resumed_run, founders_path or peer_founders_path)
+    has_begun = bool(resumed_run or peer_founders_path)
     if isinstance(model := table.get("model"), dict):
         has_padding = table["numerics_version"] != 2
         # Only a table that was written for this numerics version can omit pad_token_id on purpose.
         is_complete = model.keys() >= _COMPLETE_MODEL_KEYS and (states_version or not has_padding)
+        if has_begun and isinstance(source := model.get("init_from"), str):
+            model["init_from"] = _find_stored_base(
+                resolve_source(source, path.parent), table["numerics_version"], resumed_run
+            )
         _add_pretrained_shape(model, path, resumed_run, is_complete, has_padding)
         _add_model_defaults(model)
     _wrap_single_patterns(table)
@@ -77,7 +90,8 @@ def load_run_config(
         run = replace(run, model=replace(run.model, head_dim=None))  # One model, one fingerprint.
     check_local_path(run.data.manifest or "", f"{path}: data.manifest")
     try:
-        return complete_amendments(_resolve_locations(run, path.parent))
+        run = _resolve_locations(run, path.parent)
+        return complete_amendments(resolve_stored_sources(run) if has_begun else run)
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
 
@@ -112,12 +126,23 @@ def _set_resolution(run: RunConfig, resolution: int) -> RunConfig:
     return replace(run, optimizer=replace(run.optimizer, gradient_resolution=resolution))
 
 
+def _find_founders(path: Path) -> Path | None:
+    """Return the founders.toml beside `path`, if that is a peer's run.toml."""
+    peer_paths = [path.with_name(name) for name in (FOUNDERS_FILE_NAME, "peer.toml")]
+    return peer_paths[0] if path.name == "run.toml" and all(map(Path.exists, peer_paths)) else None
+
+
+def _find_stored_base(source: str, numerics_version: object, resumed_run: RunConfig | None) -> str:
+    """Return what `source` means in a run that has begun. An earlier start may have resolved it."""
+    resumed_source = resumed_run.model.init_from if resumed_run else None
+    if resumed_source and resumed_source.endswith(f"/{Path(source)}"):
+        return resumed_source if is_local_source(resumed_source) else source
+    return resolve_stored_source(select_resumed_source(source, resumed_source), numerics_version)
+
+
 def _add_numerics_version(
     table: dict[str, Any], path: Path, resumed_run: RunConfig | None, founders_path: Path | None
 ) -> None:
-    peer_paths = [path.with_name(name) for name in (FOUNDERS_FILE_NAME, "peer.toml")]
-    if not founders_path and path.name == "run.toml" and all(map(Path.exists, peer_paths)):
-        founders_path = peer_paths[0]
     if not founders_path:
         version = resumed_run.numerics_version if resumed_run else NUMERICS_VERSION
         table.setdefault("numerics_version", version)

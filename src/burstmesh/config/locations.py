@@ -3,9 +3,12 @@
 import glob
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
 
 # In other schemes than HTTP, a user name alone is no secret, and "?" alone is a wildcard.
@@ -70,3 +73,20 @@ def resolve_source(source: str, directory: Path) -> str:
     path = resolve_path(source, directory)
     is_path = source.startswith((".", "~")) or source.endswith(".json") or os.path.exists(path)
     return path if is_path else source
+
+
+def map_sources(run: RunConfig, resolve: Callable[[str], str]) -> RunConfig:
+    """Apply `resolve` to `model.init_from` and `data.tokenizer`."""
+    base, tokenizer = (s and resolve(s) for s in (run.model.init_from, run.data.tokenizer))
+    model, data = replace(run.model, init_from=base), replace(run.data, tokenizer=tokenizer)
+    return replace(run, model=model, data=data)
+
+
+def resolve_stored_sources(run: RunConfig) -> RunConfig:
+    return map_sources(run, lambda source: resolve_stored_source(source, run.numerics_version))
+
+
+def resolve_stored_source(source: str, numerics_version: object) -> str:
+    """The releases of earlier numerics versions stored paths relative to the working directory."""
+    is_path = numerics_version in range(6) and not os.path.isabs(source) and os.path.exists(source)
+    return resolve_path(source, Path.cwd()) if is_path else source

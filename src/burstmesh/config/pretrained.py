@@ -1,6 +1,7 @@
 """The files of a model source: a directory, or a Hugging Face name with an optional `@revision`."""
 
 import json
+import logging
 import os
 import re
 import threading
@@ -42,6 +43,8 @@ _UNREAD_FILE_NAMES = (".gitattributes", "README.md")
 
 _implicit_pins: set[str] = set()
 """The results of `pin_revision` in this process for which the user did not name a commit."""
+
+logger = logging.getLogger(__name__)
 
 
 def is_local_source(source: str) -> bool:
@@ -108,7 +111,7 @@ def _read_saved_listing(snapshot: Path | None) -> set[str] | None:
 
 
 def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
-    """With `needs_listing`, also raise InputError if the files of `source` cannot be listed."""
+    """With `needs_listing`, also report it if the files of `source` cannot be listed."""
     file_names: set[str] = set()
     try:
         file_names = list_model_files(source, [_ADAPTER_FILE_NAME])
@@ -116,12 +119,22 @@ def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
         try:
             file_names = _list_cached_files(source, [_ADAPTER_FILE_NAME])
         except InputError:
+            message = f"cannot check model.init_from for an adapter: {error}"
+            if needs_listing and not _has_offline_tokenizer(source):
+                raise InputError(message) from error
             if needs_listing:
-                raise InputError(f"cannot check model.init_from for an adapter: {error}") from error
+                logger.warning("%s. The run starts from the cached weights alone", message)
     if _ADAPTER_FILE_NAME in file_names:
         raise InputError(
             f"{source} has {_ADAPTER_FILE_NAME}: merge the adapter into the weights first"
         )
+
+
+def _has_offline_tokenizer(source: str) -> bool:
+    """`from_pretrained` leaves such a cache, and has loaded the weights without an adapter."""
+    from huggingface_hub import constants
+
+    return constants.HF_HUB_OFFLINE and isinstance(_inspect_cache(source)[TOKENIZER_FILE_NAME], str)
 
 
 def select_chat_templates(file_names: Iterable[str]) -> list[str]:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from burstmesh.config.locations import resolve_stored_sources
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
 from burstmesh.config.model_code import use_model_code
 from burstmesh.config.peer import is_peer_directory, suggest_peer_directory
@@ -58,7 +59,9 @@ def find_data(path: Path, is_strict: bool = False) -> tuple[DiskDirectory, RunId
             f"{directory.path / IDENTITY_NAME} is corrupt or missing; "
             "starting its peer or reference run writes it again"
         )
-    return (directory, identity) if identity else None
+    if not identity:
+        return None
+    return directory, msgspec.structs.replace(identity, run=resolve_stored_sources(identity.run))
 
 
 def open_data(path: Path) -> tuple[DiskDirectory, RunIdentity]:

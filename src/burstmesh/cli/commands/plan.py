@@ -1,5 +1,6 @@
 """The `plan` command."""
 
+import contextlib
 import math
 from typing import TYPE_CHECKING, Annotated
 
@@ -96,6 +97,7 @@ def print_plan(
     """Predict a run's memory, traffic, disk use, step time and cost. It reads no corpus."""
     from burstmesh.config.amendments import list_phases
     from burstmesh.config.peer import StorageConfig, load_peer_config
+    from burstmesh.config.pretrained import pin_revision
     from burstmesh.data.parallel import get_core_count
     from burstmesh.directory.amendments import load_amended_run
     from burstmesh.directory.memory_budget import get_memory_limit_bytes
@@ -122,6 +124,9 @@ def print_plan(
     host_counts = _parse_values("--hosts", hosts, int, peer_count) if hosts else [0] * peer_count
     memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
     amended_run = load_amended_run(run_path)
+    if base := amended_run.model.init_from:
+        with contextlib.suppress(InputError):  # A complete [model] table needs no base here.
+            pin_revision(base)  # It caches the list of files for an offline start.
     phases = list_phases(amended_run)
     run = phases[-1].settings
     engine = create_engine(run)

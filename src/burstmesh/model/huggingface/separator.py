@@ -150,7 +150,7 @@ def find_document_format(
             chat_format,
         )
     candidate_ids = list(declared_ids)
-    if not stated_ids:
+    if not {*stated_ids} & {*special_ids}:
         with suppress(InputError):
             candidate_ids.append(_get_separator_id(tokenizer, None))
     # A corpus may also separate documents with any other special token, such as the prefix.

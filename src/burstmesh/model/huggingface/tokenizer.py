@@ -236,8 +236,9 @@ def export_tokenizer(
         else:
             # A template that ends its turns with eos_token needs the declared one.
             is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
-            if stop_ids and not (is_turn_token and "eos" in roles):
-                roles["eos"] = stop_ids[0]
+            added_ids = [i for i in stop_ids if i in tokenizer.get_added_tokens_decoder()]
+            if added_ids and not (is_turn_token and "eos" in roles):
+                roles["eos"] = added_ids[0]
             prefix_ids = get_prefix_ids(tokenizer) if is_base else document.prefix_ids
             _write_tokenizer(tokenizer, prefix_ids, output_directory)
             config, copied_names = _build_tokenizer_config(content, roles, declared), []
