@@ -7,6 +7,8 @@
 - **Fix.** If several members are kept, an address that equals the lab's local edit goes only into members.toml, and `fork` says so. A
   founders.toml is taken as it is. Always using the committed address was rejected: new labs must learn a moved member's address. Comparing
   addresses in the handshake would stop existing forks.
-- **Cost.** Labs that share one file now disagree if it has an address that only some of them have edited. No lab can tell that file from
+- **Failed attempt.** A lab that forked with another lab's founders.toml then lost the edits. It now keeps its own in members.toml.
+- **Cost.** A new lab gets an edited address only with `init --members`.
+  Labs that share one file now disagree if it has an address that only some of them have edited. No lab can tell that file from
   its own copy, so `fork` advises passing its founders.toml on.
 - **Tests.** `test_edited_address_stays_local_in_a_fork`.

@@ -66,7 +66,7 @@ from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
-from burstmesh.mesh.consensus.membership import Members, list_absent_members
+from burstmesh.mesh.consensus.membership import Members, keep_local_addresses, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from burstmesh.net.identity import (
@@ -196,6 +196,8 @@ def fork_run(
                 if members_path and not load_fork_id(members_path):
                     founders = _revert_edited_addresses(source, founders)
                     notes += _describe_edited_addresses(founders, members.pinned)
+                elif members_path:
+                    members = members._replace(pinned=_apply_edited_addresses(source, founders))
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))
@@ -270,6 +272,18 @@ def _revert_edited_addresses(source: Path, members: Members) -> Members:
         check_members(founders)
         return founders
     return members
+
+
+def _apply_edited_addresses(source: Path, founders: Members) -> Members:
+    """Return the `founders` of another lab's fork with the addresses that `source` has edited."""
+    committed = load_members(source / FOUNDERS_FILE_NAME)
+    with contextlib.suppress(InputError):
+        committed = read_membership(source)[1]
+    with contextlib.suppress(InputError):
+        local = load_members(source / MEMBERS_FILE_NAME)
+        check_members(members := keep_local_addresses(founders, committed, local))
+        return members
+    return founders
 
 
 def _describe_edited_addresses(founders: Members, pinned: Members) -> list[str]:
