@@ -7,3 +7,4 @@
   too. A first version answered on `status.sock` from a thread, which left a gap at the handover.
 - **Cost.** One more file name in the directory.
 - **Test.** `test_status_says_that_a_peer_is_starting`.
+  The tester's reproduction ran with longer set-up timeouts, since the machine was loaded; its verdict is unchanged.
