@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import subprocess
 import sys
 from pathlib import Path
@@ -30,6 +31,24 @@ def interrupt_import(event, arguments):
 signal.signal(signal.SIGINT, signal.default_int_handler)
 sys.addaudithook(interrupt_import)
 runpy.run_module("burstmesh", run_name="__main__")
+"""
+EXIT_DURING_VERSION_CHECK = """
+import sys
+from burstmesh.peer.upgrade import start_version_check
+
+start_version_check(sys.argv[1])
+open(sys.argv[2]).close()
+"""
+SIGNAL_BEFORE_LOOP_CLOSES = """
+import asyncio, signal
+from burstmesh.net.runtime import run_process
+
+async def main(_):
+    close = (loop := asyncio.get_running_loop()).close
+    loop.close = lambda: (signal.raise_signal(signal.SIGTERM), close())
+    return "program"
+
+print(run_process(main))
 """
 
 
@@ -78,3 +97,29 @@ def test_flipped_bit_in_a_ledger_without_a_checksum_changes_no_sequence(tmp_path
     content[content.index(b'"sequence":') + len(b'"sequence":')] ^= 2
     (tmp_path / LEDGER_FILE_NAME).write_bytes(content)
     assert load_ledger(tmp_path) in (APPROVALS, ApprovalSet())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loop no longer reads signals")
+def test_sigterm_before_the_event_loop_closes_cancels_an_upgrade():
+    command = [sys.executable, "-c", SIGNAL_BEFORE_LOOP_CLOSES]
+    assert "program" not in subprocess.run(command, capture_output=True, text=True).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a daemon thread would kill it")
+def test_hung_version_check_ends_with_its_peer(tmp_path):
+    """The program blocks on the FIFO "input", and holds "output" open until it ends."""
+    input_path, output_path, started_path = paths = [
+        tmp_path / n for n in ("input", "output", "started")
+    ]
+    for path in paths:
+        os.mkfifo(path)
+    program = tmp_path / "program"
+    program.write_text(
+        f"#!/bin/sh\nexec <{input_path} 3>{output_path} 4>{started_path}\nread line\n"
+    )
+    program.chmod(0o755)
+    output = os.open(output_path, os.O_RDONLY | os.O_NONBLOCK)
+    with open(input_path, "r+b", buffering=0), open(output, "rb"):
+        command = [sys.executable, "-c", EXIT_DURING_VERSION_CHECK, program, started_path]
+        subprocess.run(command, check=True)
+        assert select.select([output], [], [], 2)[0]

@@ -13,6 +13,7 @@ from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
+from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
 from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
@@ -124,3 +125,13 @@ def test_withdrawn_amendment_with_only_a_stopped_leaders_vote_does_not_commit(mo
     leader.start()
     simulation.require_step("at the end", len(checker.records) + 2, lambda: [leader, approver])
     assert not checker.run.amendments
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it refuses 4 of the 9 members")
+def test_late_lab_votes_in_a_running_fork_after_its_parent_has_removed_four_members():
+    simulation, (late, *early) = start_fork(9, {"p00": ("p05", "p06", "p07", "p08")})
+    late.is_retired = True
+    require_steps(simulation, early)
+    late.is_retired = False
+    late.start()
+    assert simulation.world.run_until(lambda: late.node and late.node.is_ready, 30)

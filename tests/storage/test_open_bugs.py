@@ -1,4 +1,4 @@
-"""Files of another fork that are still believed. docs/known-issues.md has a row for them."""
+"""Foreign and lost files that go unnoticed. docs/known-issues.md has a row for each."""
 
 import contextlib
 import shutil
@@ -7,6 +7,7 @@ import pytest
 
 from burstmesh.errors import InputError
 from burstmesh.reference.trainer import run_reference
+from burstmesh.reference.verify import verify_directory
 from burstmesh.storage.reader import StoredRun, read_steps
 from tests.storage.test_foreign_snapshots import start_peer, write_fork
 from tests.support.runs import create_run
@@ -32,3 +33,12 @@ def test_log_of_a_forks_parent_adds_no_steps_to_the_fork(tmp_path):
         shutil.copy(path, tmp_path / "fork/data")
     with contextlib.suppress(InputError):
         assert len(read_steps(tmp_path / "fork")) <= 16
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a pruned snapshot")
+def test_verify_reports_a_lost_snapshot_while_the_latest_has_no_marker(tmp_path):
+    run_reference(create_run(tmp_path, **SETTINGS), directory := tmp_path / "run", 1)
+    (marker_path,) = directory.glob("data/verified-32-*")
+    marker_path.unlink()
+    (directory / "data/snapshot-16").unlink()
+    assert verify_directory(directory)[2]
