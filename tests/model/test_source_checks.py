@@ -155,7 +155,11 @@ def test_space_at_the_start_of_a_text_is_compared(is_equal):
     assert (describe_tokenizer_difference(first, second) is None) == is_equal
 
 
-@pytest.mark.xfail(strict=True, reason="this cache equals that of a repository without an adapter")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="this cache equals that of a repository without an adapter",
+)
 def test_adapter_that_the_cache_of_transformers_omits_is_refused(tmp_path):
     save_model(tmp_path / "source", CONFIGS["llama"])
     save_tokenizer(tmp_path / "source")

@@ -214,7 +214,9 @@ def test_edited_address_stays_local_in_a_fork(histories, tmp_path):
     assert load_members(tmp_path / "a/members.toml") == edited
 
 
-@pytest.mark.xfail(strict=True, reason="no lab can tell a shared file from its own copy")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no lab can tell a shared file from its own copy"
+)
 def test_labs_that_share_an_edited_address_agree(histories, tmp_path):
     first, second, _ = histories["grown"]
     members = load_members(first.directory / "members.toml")
