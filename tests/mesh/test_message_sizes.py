@@ -46,7 +46,7 @@ def test_largest_approvals_of_all_labs_arrive_in_messages_that_fit():
     approval = AmendmentApproval.from_lists(0, [()], create_amendments(MAX_LIST_BYTES))
     expected = ApprovalSet(amendments={f"lab-{index}": approval for index in range(6)})
     runtime, neighbors = Mock(), Mock()
-    ledger = ApprovalLedger(runtime, Mock(), neighbors, Mock(), Mock())
+    ledger = ApprovalLedger(runtime, Mock(), Mock(), neighbors, Mock(), Mock())
     ledger.add_approvals(expected)
     received = ApprovalSet()
     for index in range(6):

@@ -1,7 +1,10 @@
 """A restored revocations.json admits no credential that was revoked after its backup."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from burstmesh.config.launcher import LauncherConfig
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.net import revocation_file
 from burstmesh.net.revocation_file import (
@@ -12,6 +15,7 @@ from burstmesh.net.revocation_file import (
     revoke_credential,
 )
 from burstmesh.peer.revocation_copies import RevocationCopies
+from burstmesh.peer.worker_access import WorkerAccess
 from tests.net import test_revocation
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
 from tests.support.deployment import reserve_address
@@ -36,6 +40,7 @@ def test_rebooted_member_admits_workers_only_with_the_members_copy(
     backup, revoked, valid = revoke_after_backup(directory, tmp_path, revokes_all)
     a, b = (deployment.start_peer(name, worker_count=0) for name in "ab")
     wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(b.directory).hosts)
+    wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(directory).hosts)
     for peer in (a, b):
         kill_peer(peer)
     a.start()
@@ -50,6 +55,36 @@ def test_rebooted_member_admits_workers_only_with_the_members_copy(
     wait_for_status(b, bool)
     assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
     assert dial_pool(a, issue_credential(directory, tmp_path / "later")) == "admitted"
+
+
+def test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy(deployment, tmp_path):
+    deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in "ab"))
+    a, b = (deployment.start_peer(name, worker_count=0) for name in "ab")
+    revoked = issue_credential(a.directory, tmp_path / "revoked")
+    assert dial_pool(a, revoked) == "admitted"
+    kill_peer(a)
+    call_command(
+        "credential", copy_directory(a.directory, a.directory.with_name("m")), "--revoke", revoked
+    )
+    moved = deployment.start_peer("m", worker_count=0)
+    wait_until(lambda: RevocationCopies(a.directory).ledger_key in load_ledger(b.directory).hosts)
+    for peer in (moved, b):
+        kill_peer(peer)
+    a.start()
+    assert dial_pool(a, revoked, reports_deferral=True) == "deferred"
+    b.start()
+    assert dial_pool(a, revoked) == "revoked"
+
+
+def test_credential_file_is_renewed_only_with_the_members_copy(tmp_path):
+    runtime, opened = Mock(), Mock(directory=tmp_path)
+    opened.config.launcher = LauncherConfig(credential_file="credential")
+    access = WorkerAccess(runtime, opened, Mock(), "127.0.0.1:1")
+    access.start_credential_renewal()
+    assert runtime.submit.call_count == 0
+    for _ in range(2):
+        access.admit_earlier_credentials()
+        assert runtime.submit.call_count == 1
 
 
 @pytest.mark.parametrize(

@@ -8,15 +8,16 @@ from burstmesh.directory.approval_files import (
     load_all_approvals,
     load_member_approval,
 )
-from burstmesh.directory.invitations import accepts_founders
+from burstmesh.directory.invitations import accepts_founders, load_invitations
 from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
+from burstmesh.peer import token_markers
 from burstmesh.peer.joining import founding
 from burstmesh.peer.joining.admission import describe_founding
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command, copy_directory, create_guest, redeem_token
 from tests.support.meshes import wait_until
-from tests.support.running_peers import kill_peer, wait_for_progress
+from tests.support.running_peers import kill_peer, wait_for_progress, wait_for_status
 
 
 @pytest.fixture
@@ -129,6 +130,55 @@ def test_restored_inviter_withdraws_the_approval_that_the_members_hold(
         add_stored_approvals(member, replicated)
     assert "cannot tell" in call_command("invite", member, "d", "--withdraw")
     add_stored_approvals(member, replicated)
+    assert load_member_approval(member).is_withdrawn
+
+
+def test_restored_inviter_withdraws_the_approval_that_an_unreachable_member_holds(
+    deployment, member, tmp_path
+):
+    token = call_command("invite", member, "d")
+    backup = copy_directory(member, tmp_path / "backup")
+    redeem_token(member, token, create_guest("d"))
+    replicated = load_all_approvals(member)
+    copy_directory(backup, member)
+    a, _ = (deployment.start_peer(name, worker_count=0) for name in "ac")
+    wait_for_status(a, lambda status: status.reaches_majority)
+    assert "cannot tell" in call_command("invite", member, "d", "--withdraw")
+    kill_peer(a)
+    add_stored_approvals(member, replicated)
+    assert load_member_approval(member).is_withdrawn
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_invite_ends_an_approval_of_another_change_in_a_backup(
+    member, tmp_path, capsys, monkeypatch, is_rebooted
+):
+    call_command("members", "remove", member, "c")
+    backup = copy_directory(member, tmp_path / "backup")
+    call_command("members", "withdraw", member)
+    guest = add_guest(member, "d")[1]
+    assert guest in load_member_approval(member).members
+    replicated = load_all_approvals(member)
+    copy_directory(backup, member)
+    if is_rebooted:
+        monkeypatch.setattr(token_markers, "get_user_directory", lambda: tmp_path / "shm")
+    call_command("invite", member, "d")
+    assert "Also withdrew" in capsys.readouterr().err
+    add_stored_approvals(member, replicated)
+    assert load_member_approval(member).is_withdrawn
+
+
+def test_members_add_takes_no_key_of_a_replaced_token_from_another_lab(member):
+    add_guest(member, "d")
+    add_stored_approvals(other := member.with_name("b"), load_all_approvals(member))
+    call_command("members", "add", other, "d")
+    add_stored_approvals(member, load_all_approvals(other))
+    call_command("invite", member, "d")
+    with pytest.raises(InputError, match="no key has used"):
+        call_command("members", "add", member, "d")
+    token_markers.remove_marker(load_invitations(member)["d"])
+    with pytest.raises(InputError, match="suspended"):
+        call_command("members", "add", member, "d")
     assert load_member_approval(member).is_withdrawn
 
 

@@ -25,7 +25,10 @@ CONFIRMATION_TIMEOUT_S = 120.0
 def submit_withdrawal(peer_directory: Path, approval: AnyApproval | None) -> AnyApproval:
     """Withdraw this lab's latest `approval` of one subject, and return it."""
     if not approval or approval.is_withdrawn:
-        raise InputError(f"{peer_directory} has no approval to withdraw")
+        raise InputError(
+            f"{peer_directory} has no approval to withdraw; if it is from a backup, repeat this "
+            "command once its peer has recovered"
+        )
     submit_approval(peer_directory, replace(approval, is_withdrawn=True))
     return approval
 

@@ -125,7 +125,7 @@ class MeshNode:
             schedule_heartbeat=self._schedule_heartbeat,
         )
         self.ledger = ledger = ApprovalLedger(
-            runtime, membership, neighbors, disk, ports.save_approvals
+            runtime, membership, consensus, neighbors, disk, ports.save_approvals
         )
         self.amendments = amendments = AmendmentSelector(store.log, replica, membership, ledger)
         self.completion = RunCompletion(replica, consensus, ledger, amendments)

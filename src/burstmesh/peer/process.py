@@ -241,7 +241,7 @@ class Peer:
 
     def _raise_format_version(self) -> None:
         """Wait for a majority, so that a peer that has upgraded alone can go back."""
-        if self._node.ledger.is_current:
+        if self._node.ledger.is_synchronized:
             self._node.disk.submit(self._opened.raise_format_version)
         else:
             self._runtime.call_later(POLL_INTERVAL_S, self._raise_format_version)

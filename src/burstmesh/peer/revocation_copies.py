@@ -67,7 +67,8 @@ class RevocationReplica:
     """Updates both copies. It replaces that of the members only after a majority has answered."""
 
     def __init__(self, copies: RevocationCopies, node: MeshNode) -> None:
-        self.is_merged = copies.is_merged
+        # A peer that must recover may have revoked more at another path, with another local copy.
+        self.is_merged = copies.is_merged and node.consensus.state.is_recovered
         """False while the members may hold a revocation that `update_copies` has not returned."""
         self._copies, self._node = copies, node
 

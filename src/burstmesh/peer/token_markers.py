@@ -1,7 +1,8 @@
 """One empty file in /dev/shm for each token that is not withdrawn. It names the key that used it.
 
 No backup includes them, so a restored invitations.toml revives no token and no key. An invitation
-without its marker is suspended until its operator resumes it.
+without its marker is suspended until its operator resumes it. A further link names the lab's latest
+decision on the members, so that an `invite` can tell it from one in a backup.
 """
 
 import contextlib
@@ -9,6 +10,7 @@ import hashlib
 import os
 from pathlib import Path
 
+from burstmesh.config.approvals import MemberApproval
 from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
@@ -34,11 +36,7 @@ def remove_marker(invitation: Invitation, keeps_current: bool = False) -> None:
 
 def replace_marker(peer_directory: Path, name: str, invitation: Invitation | None) -> None:
     """Remove those of the latest token for `name`, which a restored directory may not know."""
-    id_path = peer_directory / CREATION_ID_FILE_NAME
-    with report_errors(str(id_path)):
-        creation_id = id_path.read_bytes() if id_path.exists() else b""
-    owner = f"{load_own_member(peer_directory).certificate} {name} ".encode() + creation_id
-    link = get_user_directory() / _DIRECTORY_NAME / f"latest-{hashlib.sha256(owner).hexdigest()}"
+    link = get_user_directory() / _DIRECTORY_NAME / _get_link_name(peer_directory, name)
     with report_errors(str(link)):
         if get_directory_inode() and link.is_symlink():
             _remove_token_markers(os.readlink(link))
@@ -46,6 +44,36 @@ def replace_marker(peer_directory: Path, name: str, invitation: Invitation | Non
         if invitation:
             create_marker(invitation)
             link.symlink_to(_get_marker_path(invitation).stem)
+
+
+def mark_latest_approval(peer_directory: Path, approval: MemberApproval) -> None:
+    """A missing link proves nothing, so a failure to create it is no error."""
+    link = _get_approval_link(peer_directory)
+    with contextlib.suppress(OSError):
+        create_private_directory(get_user_directory())
+        link.parent.mkdir(exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(str(approval.sequence))
+
+
+def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
+    """Return False if the lab may have decided again after a backup of `approval`."""
+    with contextlib.suppress(OSError):
+        if get_user_directory().lstat().st_uid == os.getuid():
+            return os.readlink(_get_approval_link(peer_directory)) == str(approval.sequence)
+    return False
+
+
+def _get_approval_link(peer_directory: Path) -> Path:
+    return get_user_directory() / "approvals" / _get_link_name(peer_directory, "")
+
+
+def _get_link_name(peer_directory: Path, name: str) -> str:
+    id_path = peer_directory / CREATION_ID_FILE_NAME
+    with report_errors(str(id_path)):
+        creation_id = id_path.read_bytes() if id_path.exists() else b""
+    owner = f"{load_own_member(peer_directory).certificate} {name} ".encode() + creation_id
+    return f"latest-{hashlib.sha256(owner).hexdigest()}"
 
 
 def _remove_token_markers(token_digest: str, kept_path: Path | None = None) -> None:

@@ -55,11 +55,15 @@ class WorkerAccess:
         self._launcher_config = opened.config.launcher.resolve_paths(opened.directory)
         self._own_digests: set[str] | None = set()
         """Those of the credentials that this process has issued, until it admits all others."""
+        self._pending_renewer: CredentialRenewer | None = None
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
         """Call this once the transport has all revocations, which a restored directory may lack."""
         self._own_digests = None
+        renewer, self._pending_renewer = self._pending_renewer, None
+        if renewer:
+            renewer.start(self._runtime, lambda: self._transport.revocations)
 
     def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
         """`submit_write` takes the arguments of `DiskQueue.submit`."""
@@ -85,9 +89,9 @@ class WorkerAccess:
         )
 
     def start_credential_renewal(self) -> None:
-        if self._launcher_config.credential_file:
-            renewer = CredentialRenewer(self._launcher_config, self._opened.credential)
-            renewer.start(self._runtime, lambda: self._transport.revocations)
+        """The first renewal waits for the next call of `admit_earlier_credentials`."""
+        if (config := self._launcher_config).credential_file:
+            self._pending_renewer = CredentialRenewer(config, self._opened.credential)
 
     def update_pilots(self, node: MeshNode, pool: Pool) -> None:
         opened = self._opened

@@ -88,14 +88,18 @@ def _confirm_token_end(directory: Path, name: str, is_replaced: bool) -> Iterato
     if any(member.name == name for member in members):
         raise InputError(describe_late_withdrawal(name))
     approval = load_member_approval(directory)
-    if (
-        members
-        and approval
-        and approval != earlier_approval
-        and adds_member(approval, members, name)
-    ):
-        confirm_withdrawal(directory, approval, is_replaced)
-    elif members and not was_unused:
+    if members and approval and approval != earlier_approval:
+        if adds_member(approval, members, name):
+            confirm_withdrawal(directory, approval, is_replaced)
+            return
+        if approval.is_withdrawn and approval.members != members:
+            was_unused = False
+            print(
+                f"Also withdrew this lab's approval of change {approval.digest}: {directory} may "
+                f"be a backup that lacks a later approval of {name}. To keep that change, repeat "
+                "the command that approved it."
+            )
+    if members and not was_unused:
         _confirm_absence(directory, name)
 
 
@@ -134,3 +138,8 @@ def _confirm_absence(directory: Path, name: str) -> None:
         confirm_withdrawal(directory, submit_withdrawal(directory, approval))
     elif digests & {*status.approvals.proposed_digests} or any(m.name == name for m in members):
         raise InputError(describe_late_withdrawal(name))
+    elif unreachable_names := [m.name for m in status.members if not m.is_reachable]:
+        print(
+            f"The peer cannot tell whether {', '.join(unreachable_names)} (unreachable) has "
+            f"already proposed {name} as a member, in which case that can commit."
+        )

@@ -130,23 +130,31 @@ def _find_joined_lab(peer_directory: Path, name: str) -> Member:
     approvals = [change.approval for change in read_pending_changes(peer_directory).changes]
     lists = [approval.members for approval in approvals if isinstance(approval, MemberApproval)]
     candidates = {member for members in lists for member in members if member.name == name}
-    invitation, advice = load_invitations(peer_directory).get(name), ""
+    invitation = load_invitations(peer_directory).get(name)
     guest = invitation.redemption.member if invitation and invitation.redemption else None
-    if invitation and guest and not is_removed_member(peer_directory, guest.certificate):
+    if invitation and not (guest and is_removed_member(peer_directory, guest.certificate)):
+        # The key of a pending change may be that of a token which this lab has replaced.
         if is_suspended(invitation):
-            advice = f"; this lab's token for {name} is suspended until `burstmesh invite --resume`"
-        elif all(member.has_certificate(guest.certificate) for member in candidates):
-            return guest
-        else:
+            raise InputError(
+                f"this lab's token for {name} is suspended until `burstmesh invite --resume`; or "
+                "see `burstmesh amend --pending`, or give --certificate"
+            )
+        if not guest:
+            raise InputError(
+                f"no key has used this lab's latest token for {name}; wait for its `join`, or see "
+                "`burstmesh amend --pending`, or give --certificate"
+            )
+        if not all(member.has_certificate(guest.certificate) for member in candidates):
             raise InputError(
                 f"a pending change adds {name!r} with another key than the one that has used this "
                 "lab's token; see `burstmesh amend --pending`, and use `invite --withdraw` or "
                 "give --certificate"
             )
+        return guest
     if len(candidates) != 1:
         raise InputError(
             f"{len(candidates)} pending changes add {name!r}; see `burstmesh amend --pending`, or "
-            f"give --certificate{advice}"
+            "give --certificate"
         )
     return candidates.pop()
 

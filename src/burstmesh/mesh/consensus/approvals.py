@@ -6,7 +6,7 @@ Invariants:
 - An approval counts only while its lab's peer is reachable. A withdrawal in the directory of a
   stopped peer therefore needs no message.
 - A leader proposes a new record only if `is_current`, so it overlooks no decision that a majority
-  holds.
+  holds. A disk that has not recovered may be a backup, so it is no part of that majority.
 - A peer acknowledges only `saved_sequences`, and casts no vote while their write fails.
 """
 
@@ -16,6 +16,7 @@ from functools import partial
 
 from burstmesh.config.approvals import ApprovalSequences, ApprovalSet, ApprovalT, get_approver_id
 from burstmesh.config.members import changes_lone_status
+from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import Members, Membership
 from burstmesh.mesh.consensus.paxos import get_majority, has_new_majority
 from burstmesh.mesh.messages import Approvals, Heartbeat
@@ -31,6 +32,7 @@ class ApprovalLedger:
         self,
         runtime: Runtime,
         membership: Membership,
+        consensus: Consensus,
         neighbors: Neighbors,
         disk: DiskQueue,
         save: Callable[[ApprovalSet], None],
@@ -40,6 +42,7 @@ class ApprovalLedger:
         self.on_heartbeat: Callable[[], None] = lambda: None
         self.get_time = runtime.get_time
         self._membership = membership
+        self._consensus = consensus
         self._neighbors = neighbors
         self._disk = disk
         self._save = save
@@ -47,10 +50,21 @@ class ApprovalLedger:
 
     @property
     def is_current(self) -> bool:
+        """Like `is_synchronized`, but until this peer has recovered, only recovered others count.
+
+        Recovery does not wait for this.
+        """
+        return self.is_synchronized and (
+            self._consensus.state.is_recovered
+            or sum(heartbeat.is_ready for heartbeat in self._list_heartbeats())
+            >= get_majority(len(self._membership.names))
+        )
+
+    @property
+    def is_synchronized(self) -> bool:
         """Whether a majority is reachable, and none of it holds a decision that this peer lacks."""
-        names, reachable = self._membership.names, self._neighbors.reachable
-        heartbeats = [reachable[name] for name in names if name in reachable]
-        return len(heartbeats) + 1 >= get_majority(len(names)) and all(
+        heartbeats = self._list_heartbeats()
+        return len(heartbeats) + 1 >= get_majority(len(self._membership.names)) and all(
             self.sequences.includes(heartbeat.approvals.sequences) for heartbeat in heartbeats
         )
 
@@ -92,6 +106,10 @@ class ApprovalLedger:
         reachable = self._neighbors.reachable
         voters = [self._neighbors.name, *(name for name, h in reachable.items() if h.is_ready)]
         return members if has_new_majority(voters, self._membership.names, members) else None
+
+    def _list_heartbeats(self) -> list[Heartbeat]:
+        reachable = self._neighbors.reachable
+        return [reachable[name] for name in self._membership.names if name in reachable]
 
     def _select_approvals(
         self, approvals: Mapping[str, ApprovalT], is_reachable: bool

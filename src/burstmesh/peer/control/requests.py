@@ -40,8 +40,10 @@ from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.peer.token_markers import (
     create_marker,
+    is_latest_approval,
     is_suspended,
     is_unused,
+    mark_latest_approval,
     remove_marker,
     replace_marker,
 )
@@ -83,7 +85,13 @@ class SaveApproval(Request, frozen=True):
             )
         for approval in self.decision.members.values() if self.is_joined else ():
             store.write_file(store.directory / JOINED_DIGEST_FILE_NAME, approval.digest.encode())
-        store.add_approvals(self.decision)
+        _save_decision(store, self.decision)
+
+
+def _save_decision(store: DecisionStore, decision: ApprovalSet) -> None:
+    for approval in decision.members.values():
+        mark_latest_approval(store.directory, approval)
+    store.add_approvals(decision)
 
 
 class ConfirmApprovals(Request, frozen=True):
@@ -179,13 +187,16 @@ class SaveInvitation(Request, frozen=True):
         ):
             raise InputError(describe_late_withdrawal(self.name))
         approval = store.get_approvals().get_decisions(load_own_member(store.directory))[1]
+        may_lack_approval = not (is_founding or store.has_current_approvals()) and (
+            not is_unused(previous) if previous else self.invitation
+        )
         withdrawal = None
         if approval and not approval.is_withdrawn and approval.membership_step >= step:
-            if adds_member(approval, members, self.name):
+            # Only a withdrawal can supersede: the approval in a backup may have ended since.
+            is_latest = store.is_recovered() or is_latest_approval(store.directory, approval)
+            if adds_member(approval, members, self.name) or (may_lack_approval and not is_latest):
                 withdrawal = replace(approval, is_withdrawn=True)
-        elif not (is_founding or store.has_current_approvals()) and (
-            not is_unused(previous) if previous else self.invitation
-        ):
+        elif may_lack_approval:
             # This supersedes an approval that a restored directory lacks, and the members hold.
             withdrawal = MemberApproval(membership_step=step, members=members, is_withdrawn=True)
         if self.invitation:
@@ -205,7 +216,7 @@ class SaveInvitation(Request, frozen=True):
             remove_marker(previous)
         replace_marker(store.directory, self.name, self.invitation)
         if withdrawal:
-            store.add_approvals(create_decision(store.directory, withdrawal))
+            _save_decision(store, create_decision(store.directory, withdrawal))
         store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
 
 
@@ -251,7 +262,7 @@ class RedeemInvitation(Request, frozen=True):
             key in known and known[key].is_outstanding(approval.membership_step)
             for key, approval in self.decision.members.items()
         ):
-            store.add_approvals(self.decision)
+            _save_decision(store, self.decision)
 
 
 AnyRequest: TypeAlias = (

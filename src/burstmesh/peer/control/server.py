@@ -64,6 +64,12 @@ class RunningStore(DecisionStore):
     def has_current_approvals(self) -> bool:
         return self._node.ledger.is_current
 
+    def is_recovered(self) -> bool:
+        return self._node.consensus.state.is_recovered
+
+    def is_synchronized(self) -> bool:
+        return self._node.ledger.is_synchronized
+
     def get_membership(self) -> tuple[int, tuple[Member, ...]]:
         membership = self._node.membership
         if membership.pinned_members_step > membership.step:
@@ -152,7 +158,7 @@ class ControlServer:
             approvals, members = status.approvals, status.members
             if request.is_optional and not status.reaches_majority:
                 return None
-            is_replicated = self._store.has_current_approvals() and not approvals.outdated_members
+            is_replicated = self._store.is_synchronized() and not approvals.outdated_members
             if required_step is None and status.reaches_majority and is_replicated:
                 required_step = approvals.known_step
             if required_step is not None and status.step >= required_step:

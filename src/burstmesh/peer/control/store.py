@@ -33,6 +33,10 @@ class DecisionStore:
         """Return False if the other members may hold a later decision of this lab."""
         return False
 
+    def is_recovered(self) -> bool:
+        """Return False unless a running peer knows that its directory is no outdated backup."""
+        return False
+
     def get_membership(self) -> tuple[int, tuple[Member, ...]]:
         """Like `read_membership`, but return members.toml if the log lacks the latest change."""
         try:

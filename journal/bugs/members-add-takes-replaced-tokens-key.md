@@ -1,0 +1,8 @@
+# `members add NAME` approved the key of a token that the lab had replaced
+
+- **Found by** an independent tester (a model), as a lead from the code.
+- **Symptom:** while another lab still approved the first key, the inviter's `members add NAME` approved it again.
+- **Cause:** with an unused or suspended token, the command took the key of the only pending change.
+- **Fix:** it refuses in both cases. `amend --approve` and `--certificate` name a key explicitly.
+- **Cost:** a lab whose own token for NAME is unused or suspended needs one of those, or `invite --resume`. Speed is not measured.
+- **Test:** `test_members_add_takes_no_key_of_a_replaced_token_from_another_lab`.

@@ -1,0 +1,8 @@
+# The original of a moved peer admitted a credential that its copy had revoked
+
+- **Found by** an independent tester (a model).
+- **Symptom:** started at its first path while the others were down, the peer let a revoked pilot download the weights.
+- **Cause:** that path's file in `/dev/shm` still said that the members' copy was merged.
+- **Fix:** the file counts only if the peer needs no recovery. A start at another path removes the vote digest.
+- **Cost:** pilots also wait after a restore without a reboot. Speed is not measured.
+- **Test:** `test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy`.

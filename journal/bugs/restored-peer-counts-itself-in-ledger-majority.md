@@ -1,0 +1,14 @@
+# A restored peer counted itself in the majority that holds its decisions
+
+- **Found by** an independent tester (a model).
+- **Symptom:** two of three members held a revocation. One was restored, and reached only the third. It admitted the revoked credential, and
+  its next `--revoke` replaced the absent member's copy, so that credential computed committed steps.
+- **Cause:** `ApprovalLedger.is_current` counted the peer's own disk, which may be a backup. The copy of the evidence against hosts and the
+  check for a withdrawn upgrade rely on the same property.
+- **Fix:** until the peer has recovered its votes, only recovered other members count. Recovery needs a set that intersects every majority, and
+  does not wait for the ledger, so a first start and a reboot of all peers cannot deadlock. A leader has always recovered.
+  The confirmation of a withdrawal still waits only for the reachable members, and names the others. The stored format still rises
+  with any majority; a first version delayed that too, which an existing test refused.
+- **Cost:** after a reboot, pilots wait until the peer can vote, or reaches a majority of recovered others: with three members, for both others.
+  Speed is not measured.
+- **Test:** `tests/mesh/test_ledger_majority.py`.
