@@ -160,3 +160,19 @@ Two scripts passed without their trigger. With stronger ones they still pass:
 
 - A 4 Mbit/s uplink no longer logs any wait for chunks. At 1 Mbit/s, all 4 messages name the slow lab.
 - The faulty host was excluded before its worker's first kill. With a kill every 10 shards, it was excluded at step 53, within the bound of 67.
+
+## Tests that the audits of first steps and overdue hosts changed
+
+A model that had written none of these changes compared the tests with those of commit 4aa466f6, and ran them with planted defects.
+
+| Loosening | Test now | Planted defect that it detects |
+|---|---|---|
+| In `test_a_sample_outlasts_the_steps_that_do_not_wait_for_it` and `test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier`, an overdue audit could convict instead of the sample | Both also run without overdue audits, with their first limits | A contradiction of a closed step's sample is ignored: 7 of 7 such cases fail |
+| `test_a_hold_that_never_ends_delays_only_one_step` ended with the interrupted stream, before the hold's expiry | It also runs with all sums, and bounds the time | No expiry: 2 of 2 fail |
+| No case had an open stream with a complete gradient | `test_a_late_lab_withdraws_its_first_sums_if_others_complete_the_gradient` | No withdrawal at completion: 2 of 2 fail. With the hold's release there too, the follower's case fails, and the leader's passes |
+
+### Still narrower
+
+- The tests with `has_earlier_norms` in test_links.py, test_overlap.py, test_reduction.py and test_scheduling.py keep their limits, but time a first step
+  with injected medians, which no real pool has. No test bounds a real first step with its audit at their sizes.
+- `ProcessPool` always injects medians, so none of its tests covers a real first step. Tests of whole peers do.

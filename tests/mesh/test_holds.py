@@ -10,6 +10,7 @@ from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.mesh.holds import MAX_HOLD_S
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
+from burstmesh.mesh.step_contribution import StepContribution
 from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.training.codec import pack, summarize_packed
 from tests.support.lab_model import CHUNK_SIZE, Lab, ModelMesh
@@ -161,6 +162,29 @@ def test_a_late_lab_withdraws_its_first_sums_once_others_repeat_its_shards(is_le
 
 
 @ROLES
+def test_a_late_lab_withdraws_its_first_sums_if_others_complete_the_gradient(
+    is_leader, monkeypatch
+):
+    """The other labs send their repeats, as if they had not heard of the lab's hold yet."""
+    monkeypatch.setattr(StepContribution, "_interrupts_stream", lambda *_: False)
+    lab = StreamingLab(is_leader)
+    steps = [peer.node.steps.get_step(STEP) for peer in lab.mesh.peers]
+    contribution, completed_epochs = lab.peer.node.contribution, []
+    has_interrupted_stream = contribution.has_interrupted_stream
+
+    def record_completion(step):
+        if step.number == STEP and step.is_complete and step.open_stream_count:
+            completed_epochs.append(step.epoch)
+        return has_interrupted_stream(step)
+
+    contribution.has_interrupted_stream = record_completion
+    lab.wait_until(lambda: completed_epochs)
+    assert completed_epochs[0] == 0
+    assert lab.mesh.world.run_until(lambda: all(step.epoch for step in steps), MAX_HOLD_S / 2)
+    assert not lab.commits_marked_sums()
+
+
+@ROLES
 def test_an_amendment_that_closes_a_streaming_step_withdraws_its_first_sums(is_leader):
     """The other labs have not heard of it, and the lab then drops it again."""
     lab = StreamingLab(is_leader)
@@ -193,10 +217,16 @@ def test_an_accusation_drops_the_sums_that_have_not_left_without_a_new_epoch(is_
 
 
 @ROLES
-def test_a_hold_that_never_ends_delays_only_one_step(is_leader):
-    lab = StreamingLab(is_leader)
+@pytest.mark.parametrize("sum_count", [STREAMED_COUNT, SUM_COUNT])
+def test_a_hold_that_never_ends_delays_only_one_step(sum_count, is_leader):
+    """With all sums, no stream is open, so only MAX_HOLD_S ends the hold."""
+    lab = StreamingLab(is_leader, sum_count)
     lab.peer.node.doubts.handle_pool_hold(True)
     lab.is_stopped = False
+    if sum_count == SUM_COUNT:
+        lab.wait_for_blocked_gradient()
+        step = lab.others[0].node.steps.get_step(STEP)
+        assert lab.mesh.world.run_until(lambda: step.epoch > 0, MAX_HOLD_S / 2 + MIN_TIMEOUT_S)
     assert not lab.commits_marked_sums()
     lab.mesh.run_steps(3)
     assert lab.mesh.world.counters["retraction"] == len(lab.mesh.peers)

@@ -11,6 +11,7 @@ from burstmesh.testbed.simulator.workers import SimulatedLauncher
 from burstmesh.training.fixed_point import GradientRangeError
 from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.norm_history import disable_overdue_audits
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
@@ -57,7 +58,12 @@ def test_the_audit_of_an_outlier_does_not_wait_for_a_sample():
 
 @pytest.mark.parametrize("faulty_index", [0, 1])
 @pytest.mark.parametrize("fault_step", [3, 6, 9])
-def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(fault_step, faulty_index):
+@pytest.mark.parametrize("has_overdue_audits", [False, True])
+def test_a_later_fault_changes_at_most_one_turn_of_a_slow_verifier(
+    has_overdue_audits, fault_step, faulty_index, monkeypatch
+):
+    if not has_overdue_audits:
+        disable_overdue_audits(monkeypatch)
     task_steps = 4
     simulated = create_sampling_pool(task_steps - 0.5)
     while simulated.step_id.step < fault_step - 1:

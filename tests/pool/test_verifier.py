@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
+from tests.support.norm_history import disable_overdue_audits
 from tests.support.pool_simulation import SHARD_S
 
 HOST_FAULTS = ["killed", "frozen", "hung", "throttled", "slow_link"]
@@ -59,9 +60,13 @@ def test_samples_keep_their_bound_without_another_host(fault):
 
 
 @pytest.mark.parametrize("is_faulty", [False, True])
-@pytest.mark.parametrize("worker_count", [1, 2])
-def test_a_sample_outlasts_the_steps_that_do_not_wait_for_it(worker_count, is_faulty, caplog):
+@pytest.mark.parametrize(("worker_count", "has_overdue_audits"), [(1, False), (1, True), (2, True)])
+def test_a_sample_outlasts_the_steps_that_do_not_wait_for_it(
+    worker_count, has_overdue_audits, is_faulty, caplog, monkeypatch
+):
     """Only a pool without spares waits for the audits of overdue hosts, in a third of its steps."""
+    if not has_overdue_audits:
+        disable_overdue_audits(monkeypatch)
     simulated = PilotPool(
         2, [worker_count] * 2, get_bits=lambda _: 12, audit_fraction=0.5, has_earlier_norms=True
     )
@@ -69,7 +74,8 @@ def test_a_sample_outlasts_the_steps_that_do_not_wait_for_it(worker_count, is_fa
     for worker in simulated.list_workers(simulated.machines[0]):
         worker.compute.wrong_stage_index = 0 if is_faulty else None
     for step in range(1, 15):
-        started_at, is_overdue = simulated.world.time, worker_count == 1 and step % 3 == 0
+        started_at = simulated.world.time
+        is_overdue = has_overdue_audits and worker_count == 1 and step % 3 == 0
         simulated.run_unchecked_step()
         limit_s = (1.3 + is_overdue) * SHARD_S
         assert simulated.world.time - started_at < limit_s or simulated.counters["hold"]
