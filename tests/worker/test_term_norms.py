@@ -19,7 +19,7 @@ from tests.support.tasks import TaskRunner, create_run
 SHARD_COUNT = 16
 
 
-def compute_norms(shard_count):
+def compute_norms(shard_count, has_equal_shards=False):
     """Return the norm of each term of one task, by gradient index."""
     runner, callbacks, sums, errors = (
         TaskRunner(create_run(sequences=SHARD_COUNT)),
@@ -32,7 +32,7 @@ def compute_norms(shard_count):
         1,
         runner.run.get_shard_settings(1),
         ShardSet.from_range(0, shard_count),
-        runner.tokens[:shard_count].tobytes(),
+        runner.tokens[[0] * shard_count if has_equal_shards else slice(shard_count)].tobytes(),
         ChunkSet.from_range(0, len(runner.layout.gradient_chunks)),
         SumBudget(1 << 30),
         weights=dict(enumerate(runner.buffers)),
@@ -71,3 +71,9 @@ def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
 
     monkeypatch.setattr(executor._Task, "_run_backward", scale_first_gradient)
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
+
+
+def test_correlated_shards_do_not_raise_the_reported_norm():
+    """The median of the reported norms sets the limit for one shard."""
+    norms, pair_norms = (compute_norms(n, has_equal_shards=True) for n in (SHARD_COUNT, 2))
+    assert norms == pytest.approx(pair_norms, rel=0.05)

@@ -83,11 +83,11 @@ class SumEmitter:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
         shard_count = len(self._job.shards)
         if chunk.chunk:
-            norm = math.sqrt(square_sum / shard_count)
-            norm = math.ldexp(norm, -self._job.settings.quantum_shift)
+            norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
-            norm = math.hypot(*unpack(packed, chunk.size).tolist()) / shard_count
-        norm = max(norm, self._largest_shard_norms.pop(chunk.index, 0.0))
+            norm = math.hypot(*unpack(packed, chunk.size).tolist())
+        # Gradients are correlated, so a sum's norm can be `shard_count` times its largest shard's.
+        norm = max(norm / shard_count, self._largest_shard_norms.pop(chunk.index, 0.0))
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections)
 

@@ -20,7 +20,7 @@ from burstmesh.config.run import Amendments, Precision, RunConfig
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk, Layout, TensorSpec
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
-from burstmesh.training.codec import pack
+from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.transfer.messages import BoundaryKind, CanarySpec, Setup
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.compute import (
@@ -288,10 +288,14 @@ class FakeCompute:
         values = self._model.compute_sum(settings, job.step, chunk, gradients, noise)
         if self.corrupt_values:
             self.corrupt_values(values)
-        if not chunk.chunk:  # The shards' values are independent, so this is a typical one's norm.
-            norm = math.hypot(*values.tolist()) / math.sqrt(len(gradients))
-            emitter.add_shard_norm(gradient_index, norm)
         packed = pack(values)
+        if len(gradients) > 1:  # The shards' values are independent, so this is a typical norm.
+            if chunk.chunk:
+                square_sum = summarize_packed(packed, chunk.size)[1]
+                norm = math.ldexp(math.sqrt(square_sum), -job.settings.quantum_shift)
+            else:
+                norm = math.hypot(*values.tolist())
+            emitter.add_shard_norm(gradient_index, norm / math.sqrt(len(gradients)))
         term = emitter.build_term(chunk, packed, b"")
         while (stored := emitter.try_store(gradient_index, packed, term)) is None:
             yield "blocked"
