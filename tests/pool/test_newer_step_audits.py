@@ -2,6 +2,7 @@
 
 import pytest
 
+from burstmesh.pool.audits.rotation import SampleRotation
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S
 
@@ -53,3 +54,17 @@ def test_healthy_results_of_the_newer_step_leave_once_the_older_one_closes():
     simulated.pool.close_step(older.step_id)
     simulated.finish_step(step=newer)
     assert not simulated.counters["audit_mismatch"]
+
+
+def test_the_peers_machine_confirms_no_overdue_audit_while_another_host_is_connected(monkeypatch):
+    def count_unsampled_steps(rotation, worker, audit):
+        return 100 * (audit.step_id.step == 3)
+
+    monkeypatch.setattr(SampleRotation, "count_unsampled_steps", count_unsampled_steps)
+    simulated, older, newer = start_two_steps(flip_low_bit, 0.1, False)
+    simulated.advance_time(20 * SHARD_S)
+    assert simulated.pool.step.scheduler.attempts and not newer.sums
+    simulated.finish_step(step=older)
+    simulated.pool.close_step(older.step_id)
+    simulated.finish_step(step=newer)
+    assert simulated.counters["audit_mismatch"]

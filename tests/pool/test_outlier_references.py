@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.run import Amendment, BatchConfig
+from burstmesh.pool.audits.outliers import NormHistory
 from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
@@ -298,3 +299,103 @@ def test_a_retry_does_not_end_the_doubt_in_the_chunks_of_a_killed_worker():
     faulty.stop("killed")
     simulated.finish_step()
     assert simulated.counters["retry"] and simulated.get_excluded_hosts() == [faulty.machine.name]
+
+
+def test_medians_of_a_withdrawn_amendment_are_no_reference():
+    run, history = create_pool(1, []).scaled_model.run, NormHistory()
+    amendment = Amendment(from_step=1, batch=BatchConfig(sequences=64))
+    history.add_medians(replace(run, amendments=(amendment,)), 1, {0: 1.0, 1: 1.0})
+    assert history.has_reference(replace(run, amendments=(amendment,)), 2)
+    assert not history.has_reference(run, 1) and not history.has_reference(run, 2)
+
+
+@pytest.mark.parametrize("idle_step_count", [0, 60])
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_overdue_hosts_with_one_fault_do_not_confirm_each_others_outlier(
+    worker_count, idle_step_count
+):
+    """With a spare worker, the repetition is complete as early as the original."""
+    simulated = PilotPool(2, [worker_count] * 2, get_bits=lambda _: 12, audit_fraction=0.5)
+    simulated.set_verifier_launch_delay(0)
+    simulated.run_step()
+    simulated.run_step()
+    simulated.pool._audits.rotation.count_unsampled_steps = lambda *_: 100
+    simulated.corruptions |= dict.fromkeys(simulated.machines, scale_values(200))
+    simulated.start_step(3 + idle_step_count)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
+
+
+def run_probe(simulated, step):
+    """Return whether an assignment is delivered before other labs end its step, or the 7 next."""
+    simulated.start_step(step)
+    simulated.advance_time(1.5 * SHARD_S)
+    is_delivered = simulated.is_step_finished
+    if is_delivered:
+        simulated.finish_step()
+    simulated.pool.close_step(simulated.step_id)
+    simulated.advance_time(7 * SHARD_S)
+    return is_delivered
+
+
+def create_slow_verifier_pool(verifier_slowdown, get_bits=lambda _: 12):
+    simulated = PilotPool(1, [1], get_bits=get_bits, audit_fraction=0.01)
+    simulated.set_verifier_launch_delay(0)
+    simulated.add_local_workers(0).cost_factor = verifier_slowdown
+    return simulated
+
+
+@pytest.mark.parametrize(("verifier_slowdown", "late_count"), [(5, 1), (12, 2), (20, 3)])
+def test_a_pool_whose_first_audit_is_cancelled_delivers_later_steps_in_time(
+    verifier_slowdown, late_count
+):
+    simulated = create_slow_verifier_pool(verifier_slowdown)
+    outcomes = [run_probe(simulated, 1 + 8 * index) for index in range(late_count + 1)]
+    assert outcomes == [False] * late_count + [True]
+    assert max(simulated.run_step() for _ in range(4)) < 1.5 * SHARD_S
+    assert simulated.counters["verification"] == 1 and not simulated.counters["hold"]
+
+
+@pytest.mark.parametrize(("verifier_slowdown", "late_count"), [(5, 1), (12, 2)])
+def test_a_cancelled_audit_of_an_overdue_host_still_confirms_it(verifier_slowdown, late_count):
+    simulated = create_slow_verifier_pool(verifier_slowdown)
+    simulated.run_step()
+    simulated.pool._audits.norms.has_reference = lambda *_: True
+    outcomes = [run_probe(simulated, 200 + 8 * index) for index in range(late_count + 1)]
+    assert outcomes == [False] * late_count + [True]
+
+
+@pytest.mark.parametrize(("step", "factor"), [(9, 5), (9, 20), (30, 256)])
+def test_a_cancelled_steps_audit_confirms_no_other_norms_and_no_much_later_step(step, factor):
+    """With a factor of 256, the wrong norms equal those of the audit."""
+    simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)
+    assert not run_probe(simulated, 1) and simulated.counters["verification"] == 1
+    simulated.corruptions[simulated.machines[0]] = scale_values(factor)
+    simulated.start_step(step)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
+
+
+@pytest.mark.parametrize("factor", [1, 100])
+def test_a_restart_tests_the_whole_norm_of_the_delivered_chunks(factor):
+    """Each chunk of the head passes its own test, since the head's largest median is its limit."""
+    simulated = create_pool(3, [1, 1, 1])
+    model, chunks = simulated.scaled_model, simulated.pool.context.chunks
+    head = [c.index for c in chunks if c.chunk and c.stage_index == chunks[1].stage_index]
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda run, step, chunk, *arguments: (
+        compute_sum(run, step, chunk, *arguments) * (100 if chunk.index == head[-1] else 1)
+    )
+    simulated.run_step()
+    simulated.corruptions[simulated.machines[0]] = lambda values: (
+        len(values) > chunks[0].size and scale_values(factor)(values)
+    )
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.sums) > 1)
+    assert len(simulated.totals) <= head[-1] and not simulated.counters["hold"]
+    del simulated.corruptions[simulated.machines[0]]
+    for worker in simulated.list_workers(simulated.machines[0]):
+        worker.compute.corrupt_values = None
+    simulated.pool.step._restart_assignment(*simulated.pool.step.scheduler.assignments)
+    assert simulated.counters["late_audit"] == (factor > 1)
+    simulated.finish_step()

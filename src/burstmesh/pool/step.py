@@ -284,6 +284,7 @@ class PoolStep:
         """Compute the undelivered sums again. An accusation retracts the others."""
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
+            self.auditor.check_delivered_terms(assignment)
             self._remove_assignment(assignment)
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
 

@@ -74,6 +74,8 @@ class Audit:
     is_outlier: bool = False
     is_overdue: bool = False
     """The totals wait for it, since its machine's turn has passed without a confirmed sample."""
+    has_overdue_repetition: bool = False
+    """A worker was chosen instead of the verifier only because of `is_overdue`."""
     awaits_host: bool = False
     """The original is of the peer's machine, and the other hosts may not compute its step yet."""
     is_deferred: bool = False

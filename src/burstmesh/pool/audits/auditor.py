@@ -41,6 +41,10 @@ from burstmesh.transfer.sums import SummarizedPartial, decode_terms
 
 logger = logging.getLogger(__name__)
 
+_OVERDUE_REASON = "the sample of its host is overdue"
+_NO_REFERENCE_REASON = "the pool has no recent step to compare its norm with"
+_WHOLE_NORM_GETTERS = (attrgetter("terms.gradient_norm"), attrgetter("terms.loss_norm"))
+
 
 @dataclass(eq=False)
 class AuditState:
@@ -142,6 +146,15 @@ class Auditor:
                 self._shared.deliveries.retract_steps(hosts, audit.workers.__contains__, step)
             if audit is self._verifier.audit and audit is not self._shared.sample:
                 self._verifier.set_audit(None)
+        if assignment.undelivered and not (assignment.incomplete or assignment.is_rejected):
+            self._continue_as_sample(state)
+
+    def check_delivered_terms(self, assignment: Assignment) -> None:
+        """Compare the whole norms of the totals so far, since a restart tests only the others."""
+        state = self._open[assignment]
+        if assignment.incomplete and assignment.undelivered != assignment.gradient_indices:
+            audits = state.audits.values()
+            state.update_outliers([a for a in audits if a.terms and not a.is_outlier])
 
     def drop_sample(self) -> None:
         if self._shared.sample and self._shared.sample_auditor is self:
@@ -203,10 +216,10 @@ class Auditor:
             audit.original.is_complete = True
         state.update_outliers(state.audits.values())
         if state.lacks_reference:
-            for get_norm in map(attrgetter, ("terms.gradient_norm", "terms.loss_norm")):
+            for get_norm in _WHOLE_NORM_GETTERS:
                 if audits := list(filter(get_norm, state.audits.values())):
-                    reason = "the pool has no recent step to compare its norm with"
-                    max(audits, key=get_norm).reason = reason
+                    audit = max(audits, key=get_norm)
+                    audit.reason = audit.reason or _NO_REFERENCE_REASON
 
     def handle_result(self, worker: Worker, message: AuditResult) -> Audit | None:
         """Return the audit that has received the result of a worker of the pool."""
@@ -251,6 +264,9 @@ class Auditor:
     def conclude_audits(self) -> None:
         """Give the verdicts for which the results suffice."""
         for audit in list(self._iterate_audits()):
+            reason = audit.has_overdue_repetition and self._find_reason(audit)
+            if reason and reason != _OVERDUE_REASON:
+                self._discard_overdue_repetition(audit)
             is_current = audit is self._shared.sample or audit.assignment in self._open
             is_open = is_current and audit.repetitions and not audit.is_decided
             verdict = audit.find_verdict() if is_open else None
@@ -265,6 +281,7 @@ class Auditor:
         sample = self._shared.sample
         if sample and (sample.is_decided or (sample.is_disputed and self._verifier.last_error)):
             self.drop_sample()
+        self._cancel_reference_audits()
 
     def start_repetitions(self) -> bool:
         """Return whether a task has been added for the workers of the pool."""
@@ -277,8 +294,10 @@ class Auditor:
         eligibility = self._scheduler.create_eligibility()
         for audit in self._iterate_audits():
             uses_worker = uses_verifier = False
-            if audit.needs_repetition and self._find_reason(audit):
+            if audit.needs_repetition and (reason := self._find_reason(audit)):
                 uses_worker, uses_verifier = self._choose_repeaters(audit, eligibility)
+                is_recurring = reason in (_NO_REFERENCE_REASON, _OVERDUE_REASON)
+                uses_verifier &= not (is_recurring and self._awaits_sample())
             queue += [audit] * uses_verifier
             if not uses_worker:
                 self._remove_task(audit)
@@ -365,8 +384,8 @@ class Auditor:
             reason = "its host is suspect"
         elif self._shared.ties.can_decide(audit):
             reason = "another host contradicts the verifier"
-        elif audit.is_overdue:
-            reason = "the sample of its host is overdue"
+        elif audit.is_overdue and not reason:
+            reason = _OVERDUE_REASON
         has_result = audit.terms or (audit.is_reported and not audit.original.is_complete)
         return reason if has_result and audit.assignment in self._open else None
 
@@ -398,10 +417,60 @@ class Auditor:
         prefers_worker = (
             any(map(manager.is_on_peer_machine if has_remote else manager.is_peer_host, parties))
             or any(result.worker is None for result in repetitions)
-            or ((context.config.audit_fraction == 1 or audit.is_overdue) and is_routine)
+            or (context.config.audit_fraction == 1 and is_routine)
         )
+        if is_routine and not prefers_worker and self._find_reason(audit) == _OVERDUE_REASON:
+            prefers_worker = audit.has_overdue_repetition = True
         is_late = now > audit.deadline
         return prefers_worker or is_late, not prefers_worker or is_late
+
+    def _discard_overdue_repetition(self, audit: Audit) -> None:
+        """Two hosts may share a fault, so any other reason for `audit` needs the verifier."""
+        if audit.has_overdue_repetition and not audit.has_mismatch:
+            self._remove_task(audit)
+            audit.repetitions = {i: r for i, r in audit.repetitions.items() if not r.worker}
+            audit.confirmed, audit.deadline, audit.is_decided = 0, None, False
+        audit.has_overdue_repetition = False
+
+    def _continue_as_sample(self, state: _AssignmentAudits) -> None:
+        """Otherwise a slow verifier would make every later assignment late too."""
+        audits = [
+            audit
+            for audit in state.audits.values()
+            if _is_recurring(audit)
+            and audit.terms.gradient_norm
+            and not (audit.is_decided or audit.is_disputed)
+        ]
+        sample = self._shared.sample
+        is_kept = sample and (sample.is_disputed or _is_recurring(sample))
+        if audits and self._weights.has_all_chunks and not is_kept:
+            self._shared.drop_sample()
+            audit = max(audits, key=lambda audit: audit.reason == _NO_REFERENCE_REASON)
+            self._remove_task(audit)
+            audit.awaits_host = audit.is_deferred = False
+            self._start_sample(audit)
+
+    def _start_sample(self, audit: Audit) -> None:
+        audit.generation, self._shared.sample = self._weights.copy_weights(), audit
+        self._shared.sample_auditor = self
+
+    def _awaits_sample(self) -> bool:
+        """Return whether the sample is a cancelled audit, which another one would restart."""
+        sample = self._shared.sample
+        if not sample or sample.assignment in self._open or sample.list_complete():
+            return False
+        return _is_recurring(sample)
+
+    def _cancel_reference_audits(self) -> None:
+        """A recent sample with about the same norms replaces them."""
+        for assignment, state in self._open.items():
+            audits = [a for a in state.audits.values() if a.reason == _NO_REFERENCE_REASON]
+            if not audits:
+                continue
+            norms = [max(map(get_norm, state.audits.values())) for get_norm in _WHOLE_NORM_GETTERS]
+            if self._shared.norms.matches_sample(self._context.run, assignment.step, norms):
+                for audit in audits:
+                    audit.reason = None
 
     def _choose_samples(self, assignment: Assignment) -> None:
         """The first total lists every task of the assignment."""
@@ -420,8 +489,7 @@ class Auditor:
             audits, assignment.step, shard_count, limit
         ):
             if not self._find_reason(audit):
-                audit.generation, self._shared.sample = self._weights.copy_weights(), audit
-                self._shared.sample_auditor = self
+                self._start_sample(audit)
 
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
         """Require one audit of each overdue machine. It can begin together with its attempt."""
@@ -515,12 +583,24 @@ class Auditor:
             if audit.is_outlier and others:
                 smallest = min(others, key=lambda other: other.terms.gradient_norm)
                 smallest.reason = "its norm is far below that of a confirmed result"
-        is_whole = audit.tests_all_stages(audit.original, len(self._context.chunks))
+                self._discard_overdue_repetition(smallest)
+        context = self._context
+        is_whole = audit.tests_all_stages(audit.original, len(context.chunks))
+        is_reference = audit is self._shared.sample and audit.reason == _NO_REFERENCE_REASON
+        if is_whole and is_reference:
+            norms = [get_norm(audit) for get_norm in _WHOLE_NORM_GETTERS]
+            steps = audit.step_id.step, context.step_id.step
+            self._shared.norms.add_sample(context.run, *steps, norms)
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
+
+
+def _is_recurring(audit: Audit) -> bool:
+    """Return whether every later assignment needs such an audit, until one has a verdict."""
+    return audit.reason == _NO_REFERENCE_REASON or audit.is_overdue
 
 
 def _describe_source(audit: Audit, result: Result) -> str:

@@ -2,16 +2,24 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import median_low
+from typing import TypeAlias
 
-from burstmesh.config.run import RunConfig
+from burstmesh.config.run import BatchConfig, ModelConfig, RunConfig
 from burstmesh.pool.audits.terms import Term
 from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
 _MAX_AGE_STEPS = 2
 """With two open steps, the previous one may be undelivered. Older medians may be far too high."""
+_MAX_SAMPLE_AGE_STEPS = 16
+"""Counted from a sample's verdict. The mesh probes a pool without shards in every eighth step."""
+_MAX_SAMPLE_RATIO = 2.0
+"""A wrong norm within this factor of a sample's is an outlier only if the true one fell 8-fold."""
+
+_Scale: TypeAlias = tuple[BatchConfig, ModelConfig]
+"""The settings on which the size of a shard's norms depends."""
 
 
 class NormReference:
@@ -72,7 +80,10 @@ class NormHistory:
     def __init__(self) -> None:
         self.assigned_steps: list[int] = []
         """The step of each open assignment."""
-        self._medians: dict[int, dict[int, float]] = {}
+        self._medians: dict[int, tuple[_Scale, dict[int, float]]] = {}
+        """An amendment may be withdrawn, so each entry has the scale with which it was computed."""
+        self._sample: tuple[_Scale, int, Sequence[float]] | None = None
+        """The latest confirmed one: its scale, the step of its verdict, and its whole norms."""
 
     def awaits_reference(self, run: RunConfig, step: int) -> bool:
         """Return whether `step` has no reference, and an earlier step is still being computed."""
@@ -87,15 +98,35 @@ class NormHistory:
     def add_medians(self, run: RunConfig, step: int, medians: dict[int, float]) -> None:
         """`medians` are of an assignment of all chunks. One without a gradient is ignored."""
         if len(medians) > 1:
-            self._medians[step] = self._get_latest(run, step) | medians
+            self._medians[step] = _get_scale(run, step), self._get_latest(run, step) | medians
             self._medians = dict(sorted(self._medians.items())[-4:])
+
+    def add_sample(
+        self, run: RunConfig, step: int, verdict_step: int, norms: Sequence[float]
+    ) -> None:
+        self._sample = _get_scale(run, step), verdict_step, norms
+
+    def matches_sample(self, run: RunConfig, step: int, norms: Sequence[float]) -> bool:
+        """Return whether `norms` are close to those of a recently confirmed sample."""
+        if not self._sample:
+            return False
+        scale, verdict_step, sample_norms = self._sample
+        is_recent = abs(step - verdict_step) <= _MAX_SAMPLE_AGE_STEPS
+        are_close = all(
+            sample_norm / _MAX_SAMPLE_RATIO <= norm <= sample_norm * _MAX_SAMPLE_RATIO
+            for norm, sample_norm in zip(norms, sample_norms, strict=True)
+        )
+        return is_recent and are_close and scale == _get_scale(run, step)
 
     def _get_latest(self, run: RunConfig, step: int, min_age_steps: int = 0) -> dict[int, float]:
         """Return the latest medians that are comparable with the norms of `step`, if any are."""
-        settings = run.get_settings(step)
         for earlier_step in range(step - min_age_steps, step - _MAX_AGE_STEPS - 1, -1):
-            if medians := self._medians.get(earlier_step):
-                earlier = run.get_settings(earlier_step)
-                has_same_scale = (earlier.batch, earlier.model) == (settings.batch, settings.model)
-                return medians if has_same_scale else {}
+            if earlier_step in self._medians:
+                scale, medians = self._medians[earlier_step]
+                return medians if scale == _get_scale(run, step) else {}
         return {}
+
+
+def _get_scale(run: RunConfig, step: int) -> _Scale:
+    settings = run.get_settings(step)
+    return settings.batch, settings.model
