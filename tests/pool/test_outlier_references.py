@@ -338,8 +338,8 @@ def run_probe(simulated, step):
     return is_delivered
 
 
-def create_slow_verifier_pool(verifier_slowdown, get_bits=lambda _: 12):
-    simulated = PilotPool(1, [1], get_bits=get_bits, audit_fraction=0.01)
+def create_slow_verifier_pool(verifier_slowdown, get_bits=lambda _: 12, audit_fraction=0.01):
+    simulated = PilotPool(1, [1], get_bits=get_bits, audit_fraction=audit_fraction)
     simulated.set_verifier_launch_delay(0)
     simulated.add_local_workers(0).cost_factor = verifier_slowdown
     return simulated
@@ -363,6 +363,14 @@ def test_a_cancelled_audit_of_an_overdue_host_still_confirms_it(verifier_slowdow
     simulated.pool._audits.norms.has_reference = lambda *_: True
     outcomes = [run_probe(simulated, 200 + 8 * index) for index in range(late_count + 1)]
     assert outcomes == [False] * late_count + [True]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a turn is shorter than the interval of the probes"
+)
+def test_a_lone_host_with_a_short_turn_and_a_slow_verifier_delivers_a_probe_in_time():
+    simulated = create_slow_verifier_pool(5, audit_fraction=0.25)
+    assert any(run_probe(simulated, 1 + 8 * index) for index in range(4))
 
 
 @pytest.mark.parametrize(("step", "factor"), [(9, 5), (9, 20), (30, 256)])
