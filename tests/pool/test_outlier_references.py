@@ -373,7 +373,15 @@ def test_a_lone_host_with_a_short_turn_and_a_slow_verifier_delivers_a_probe_in_t
     assert any(run_probe(simulated, 1 + 8 * index) for index in range(4))
 
 
-@pytest.mark.parametrize(("step", "factor"), [(9, 5), (9, 20), (30, 256)])
+SAMPLE_HIDES_OUTLIER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the true norms have fallen since the sample"
+)
+
+
+@pytest.mark.parametrize(
+    ("step", "factor"),
+    [(9, 5), (9, 20), (30, 256), pytest.param(9, 256, marks=SAMPLE_HIDES_OUTLIER)],
+)
 def test_a_cancelled_steps_audit_confirms_no_other_norms_and_no_much_later_step(step, factor):
     """With a factor of 256, the wrong norms equal those of the audit."""
     simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)

@@ -77,3 +77,17 @@ def test_correlated_shards_do_not_raise_the_reported_norm():
     """The median of the reported norms sets the limit for one shard."""
     norms, pair_norms = (compute_norms(n, has_equal_shards=True) for n in (SHARD_COUNT, 2))
     assert norms == pytest.approx(pair_norms, rel=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term has no median shard's norm")
+def test_a_large_healthy_shard_does_not_raise_the_limit_for_the_others(monkeypatch):
+    run_forward = executor._Task._run_forward
+
+    def compute_loss_norm(factor):
+        def scale_first_loss(task, stage, index, call):
+            return run_forward(task, stage, index, call) * (1 if call.row else factor)
+
+        monkeypatch.setattr(executor._Task, "_run_forward", scale_first_loss)
+        return compute_norms(SHARD_COUNT)[0]
+
+    assert compute_loss_norm(26) > 16 * compute_loss_norm(2)
