@@ -158,6 +158,9 @@ def test_parts_are_joined_if_the_template_takes_no_list(body):
         {"name": "get_tide", "arguments": {}, "input": [777]},
         {"function": {"name": "get_tide", "parameters": {"days": 777}}},
         {"function": {"name": "get_tide"}, "arguments": {"days": 777}},
+        {"name": "get_tide", "args": {"harbor": None, "days": [], "note": ""}},
+        {"function": {"name": "get_tide"}, "arguments": {"harbor": None}},
+        {"name": "get_tide", "arguments": {"days": 2}, "args": {"harbor": "Brest"}},
     ],
 )
 def test_arguments_under_another_key_are_rendered_or_refused(call):
@@ -169,13 +172,27 @@ def test_arguments_under_another_key_are_rendered_or_refused(call):
     assert json.dumps(call) in prepare_texts(record, template)[1]
 
 
-def test_reasoning_may_be_repeated_in_other_fields():
+@pytest.mark.parametrize("arguments", [{}, "{}", ARGUMENTS, json.dumps(ARGUMENTS)])
+def test_call_may_have_metadata_and_repeat_its_arguments(arguments, capsys):
+    decoded = json.loads(arguments) if isinstance(arguments, str) else arguments
+    answer = create_call(arguments, "")
+    answer["tool_calls"][0] |= {"extra_content": {"signature": "Cvc"}, "args": decoded}
+    _, targets = prepare_texts({"messages": [QUESTION, answer] * 2}, JSON_CALLS)
+    assert targets == f"get_tide{json.dumps(decoded)}<|end|>" * 2
+    warned_fields = re.findall("omits the field '(.*?)'", capsys.readouterr().err)
+    assert warned_fields == ["tool_calls.extra_content"]
+
+
+@pytest.mark.parametrize("details", [DETAILS, json.dumps(DETAILS)])
+def test_reasoning_may_be_repeated_in_other_fields(details):
     answer = ANSWER | {
         "reasoning_content": "",
         "thinking": "Hm. Yes.",
-        "reasoning_details": DETAILS,
+        "reasoning_details": details,
     }
     template = build_template("{{ m.reasoning_content }}{{ m.content }}")
+    with pytest.raises(InputError, match="omits 'reasoning_details'"):
+        prepare_records([{"messages": [QUESTION, answer | {"thinking": "Yes."}]}], template)
     assert prepare_texts({"messages": [QUESTION, answer]}, template)[1].startswith("Hm. Yes.This")
 
 
@@ -210,6 +227,13 @@ def test_prompt_token_that_strips_whitespace_is_no_target(tokenizer):  # noqa: F
     template = template.replace(PROMPT, PROMPT.replace("\n", "\n<|bot|>\n"))
     record = {"messages": [QUESTION, ANSWER | {"content": " This one."}]}
     assert prepare_texts(record, template)[1] == "This one.<|end|>"
+
+
+def test_text_prompt_token_that_strips_whitespace_is_no_target(tokenizer):  # noqa: F811
+    tokenizer.add_tokens([AddedToken("<|bot|>", rstrip=True, special=True)])
+    tokenizer.save_pretrained("source")
+    record = {"prompt": "Which quay?<|bot|>", "completion": " This one."}
+    assert prepare_texts(record, keep_special_tokens=True)[1] == f"This one.{tokenizer.eos_token}"
 
 
 def test_context_may_lose_its_reasoning():

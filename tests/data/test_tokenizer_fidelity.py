@@ -152,6 +152,18 @@ def test_short_remainder_may_lose_as_much_as_a_whole_batch(monkeypatch, capsys, 
     assert "warning: the tokenizer cannot encode 1 of" in capsys.readouterr().err
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a share sees only the size on disk")
+def test_share_of_a_small_compressed_corpus_may_lose_as_much_as_a_single_job(monkeypatch):
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
+    create_lossy_tokenizer("unknown token").save("source.json")
+    for name, documents in (("a.jsonl", ["eta " * 250] * 4), ("b.jsonl", ["ψ eta"])):
+        write_documents(documents, name)
+        Path(f"{name}.gz").write_bytes(gzip.compress(Path(name).read_bytes()))
+    files, options = list_files(["*.jsonl.gz"]), PrepareOptions(tokenizer="source.json")
+    results = [prepare_share(files, Path("output"), options, Share(n, 2)) for n in (1, 2)]
+    assert results[-1].is_complete
+
+
 def test_other_batches_do_not_dilute_a_loss(monkeypatch):
     monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
     documents = ["ψ eta " * 68 + "eta " * 898, "eta " * 900]

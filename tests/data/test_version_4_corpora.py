@@ -11,6 +11,7 @@ import pytest
 from burstmesh.data import prepare_batches
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus, prepare_share
+from burstmesh.data.prepare_inputs import list_inputs
 from burstmesh.data.prepare_shares import Share
 from burstmesh.data.prepare_state import find_prepared_corpora, parse_prepare_state
 from burstmesh.data.tokenizer import load_tokenizer
@@ -86,45 +87,71 @@ def test_unfinished_array_gets_the_tokens_of_its_release():
     assert array == old != new
 
 
-@pytest.mark.parametrize("added_count", [1, 2])
-def test_records_that_version_4_skipped_stay_omitted(added_count, capsys):
+def read_greeting():
+    return Path("greetings.jsonl").read_text().splitlines(keepends=True)[0]
+
+
+def insert_skipped_records(record_count=1):
+    """Insert valid records into the input of "chats", whose state then counts one as skipped."""
     state = json.loads((path := Path("chats/prepare.json")).read_text())
     state["groups"][0]["skipped_record_count"] = 1
     lines = Path("chats.jsonl").read_text().splitlines(keepends=True)
-    Path("added.jsonl").write_text(greeting := Path("greetings.jsonl").read_text().split("\n")[0])
-    assert greeting + "\n" not in lines
-    Path("chats.jsonl").write_text(
-        "".join([lines[0], *[greeting + "\n"] * added_count, *lines[1:]])
-    )
+    assert read_greeting() not in lines
+    Path("chats.jsonl").write_text("".join([lines[0], read_greeting() * record_count, *lines[1:]]))
     state["groups"][0]["inputs"][0][1] = Path("chats.jsonl").stat().st_size
     path.write_text(json.dumps(state))
-    expected = read_files("chats")["train-000000.npy"]
-    if added_count > 1:
-        with pytest.raises(InputError, match="other input text"):
-            repeat_command("chats", "added.jsonl")
-        return
-    for _ in range(2):
-        assert len(repeat_command("chats", "added.jsonl").groups) == 2
-        assert "skipped: 1 records" in capsys.readouterr().err
-    assert read_files("chats")["train-000000.npy"] == expected
 
 
-def test_unfinished_chats_resume_after_a_record_that_version_4_skipped(monkeypatch):
+@pytest.mark.parametrize("record_count", [1, 2])
+def test_finished_chats_that_lack_a_repaired_record_are_refused(record_count):
+    insert_skipped_records(record_count)
+    Path("chats.jsonl").write_text(Path("chats.jsonl").read_text().replace(": ", ":  "))
+    expected = read_files("chats")
+    with pytest.raises(InputError, match=r"other input text.*new --output"):
+        repeat_command("chats")
+    assert read_files("chats") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the skipped records are not recorded")
+@pytest.mark.parametrize("deletes_mask", [False, True])
+def test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt(deletes_mask):
+    insert_skipped_records()
+    Path("added.jsonl").write_text(read_greeting())
+    expected = read_files("chats")
+    if deletes_mask:
+        Path("chats/train-000000.npy.loss").unlink()
+    assert len(repeat_command("chats", "added.jsonl").groups) == 2
+    for name in ("train-000000.npy", "train-000000.npy.loss"):
+        assert read_files("chats")[name] == expected[name]
+
+
+def test_unfinished_chats_that_lack_an_earlier_record_are_refused(monkeypatch):
     ids = np.load("chats/train-000000.npy").tolist()
     text = "".join(map(load_tokenizer("chats/tokenizer.json").id_to_token, ids))
     monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", len(text))
     mark_unfinished("chats")
     Path("chats/train.filelist").unlink()
-    greeting = Path("greetings.jsonl").read_text().splitlines(keepends=True)[0]
-    Path("chats.jsonl").write_text(
-        greeting + Path("chats.jsonl").read_text().strip() + "\n" + greeting
-    )
-    expected = read_files("chats")["train-000000.npy"]
-    for _ in range(2):
-        state = repeat_command("chats", skips_malformed=True)
-        assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 1]
-        assert state.groups[0].skipped_record_count == 1
-    assert read_files("chats")["train-000000.npy"] == expected
+    records, expected = Path("chats.jsonl").read_text().strip() + "\n", read_files("chats")
+    Path("chats.jsonl").write_text(read_greeting() + records)
+    with pytest.raises(InputError, match=r"other input text.*new --output"):
+        repeat_command("chats", skips_malformed=True)
+    assert read_files("chats") == expected
+    Path("chats.jsonl").write_text(records + read_greeting())
+    state = repeat_command("chats", skips_malformed=True)
+    assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 1]
+
+
+def test_dangling_link_stops_only_an_input_that_version_4_did_not_begin(capsys):
+    Path("data/books").mkdir(parents=True)
+    shutil.copy("short.jsonl", "data/books/a.jsonl")
+    Path("data/latest").symlink_to("absent")
+    with pytest.raises(InputError, match="latest: No such file"):
+        list_inputs(["data/*/a.jsonl"], Path("short"))
+    mark_unfinished("short")
+    assert [file.name for file in list_inputs(["data/*/a.jsonl"], Path("short")).files] == [
+        "a.jsonl"
+    ]
+    assert "latest: No such file" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("name", ["chats", "short"])

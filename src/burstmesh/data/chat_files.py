@@ -3,7 +3,6 @@
 import io
 
 import numpy as np
-from blake3 import blake3
 from numpy.typing import NDArray
 
 from burstmesh.data.formats import CHAT_COMMENT, INDEX_SUFFIX, MASK_SUFFIX
@@ -17,12 +16,6 @@ _FLAG_BITS = NO_TARGET | DOCUMENT_END | ANSWER_END
 
 def find_conversation_ends(words: Tokens) -> NDArray[np.intp]:
     return np.flatnonzero(words & DOCUMENT_END) + 1
-
-
-def hash_conversations(words: Tokens, ends: NDArray[np.intp]) -> list[bytes]:
-    """Hash the ids of each conversation, without their flags."""
-    ids = (words & ~_FLAG_BITS).astype("<u4")
-    return [blake3(item.tobytes()).digest(16) for item in np.split(ids, ends[:-1])]
 
 
 def encode_chat_files(

@@ -4,6 +4,7 @@ A record is rendered as it is, and again with noncharacters around its texts. Th
 if the second rendering without them equals the first. See journal/chat-corpora.md.
 """
 
+import json
 import re
 from collections.abc import Callable, Iterator
 from typing import Any, Literal, NamedTuple
@@ -29,6 +30,7 @@ _ESCAPED_MARK = re.compile(r"\\ufdd0([0-9]*)\\ufdd([123])")
 """As printed by `repr`, or in ASCII JSON."""
 _OTHER_TEXT_FIELDS = ("refusal", "tool_plan", "function_calls", "functions", "tool_responses")
 _METADATA_FIELDS = ("role", "name", "id", "tool_call_id", "call_id", "type", "index", "status")
+_ARGUMENT_ALIASES = ("args", "input", "parameters")
 KNOWN_FIELDS = {
     *("content", "reasoning_details", *_METADATA_FIELDS),
     *(*REASONING_FIELDS, *CALL_FIELDS, *_OTHER_TEXT_FIELDS),
@@ -300,9 +302,19 @@ class MarkedConversation:
         )
 
 
+def _decode_string(value: Any) -> Any:
+    """Return the value that a JSON string holds, and any other `value` as it is."""
+    try:
+        return json.loads(remove_marks(value)) if isinstance(value, str) else value
+    except ValueError:
+        return value
+
+
 def _list_reasoning_details(message: Message) -> list[str]:
-    """Return the texts of its "reasoning_details" that no other field of `message` repeats."""
+    """Return the strings of its "reasoning_details" with a text that no other field repeats."""
     details = message.get("reasoning_details")
+    if isinstance(details, str) and isinstance(items := _decode_string(details), list):
+        return [details] if _list_reasoning_details(message | {"reasoning_details": items}) else []
     texts = [
         item.get("text") or item.get("summary") if isinstance(item, dict) else item
         for item in (details if isinstance(details, list) else [details])
@@ -313,19 +325,48 @@ def _list_reasoning_details(message: Message) -> list[str]:
 
 def _list_argument_keys(call: dict[str, Any]) -> list[str]:
     """In a call without "arguments", any other value than its metadata may hold them."""
-    if call.get("function", call).get("arguments") not in (None, {}, "{}"):
-        return [key for key in ("arguments", "parameters") if key in call]
-    return [key for key in call if key not in ("function", *_METADATA_FIELDS)]
+    if (arguments := call.get("function", call).get("arguments")) is None:
+        return [key for key in call if key not in ("function", *_METADATA_FIELDS)]
+    aliases = [key for key in _ARGUMENT_ALIASES if key in call]
+    keys = [key for key in aliases if _decode_string(call[key]) != _decode_string(arguments)]
+    return ["arguments", *keys] if "arguments" in call else keys
+
+
+def list_unknown_call_keys(value: Any) -> set[str]:
+    """Return the keys of the calls in `value` that have a value and that no check covers."""
+    if isinstance(value, list):
+        return set().union(*map(list_unknown_call_keys, value))
+    if not value:
+        return set()
+    known_keys = ("function", *_METADATA_FIELDS, *_ARGUMENT_ALIASES, *_list_argument_keys(value))
+    keys = {key for key, item in value.items() if item and key not in known_keys}
+    return keys | list_unknown_call_keys(value.get("function"))
+
+
+def remove_call_key(value: Any, key: str) -> Any:
+    """Return a copy of the calls in `value` without `key`."""
+    if isinstance(value, list):
+        return [remove_call_key(call, key) for call in value]
+    return {
+        name: remove_call_key(item, key) if name == "function" else item
+        for name, item in value.items()
+        if name != key
+    }
 
 
 def _alter_arguments(value: Any) -> Iterator[Any]:
-    """Yield copies of the calls in `value`, in which one argument has other numbers or booleans."""
+    """Yield copies of the calls in `value`, in which one argument has other numbers or booleans.
+
+    Other copies lack a key that holds arguments, unless it is the standard one.
+    """
     if isinstance(value, list):
         for index, call in enumerate(value):
             yield from ([*value[:index], v, *value[index + 1 :]] for v in _alter_arguments(call))
     elif value:
         yield from (value | {"function": v} for v in _alter_arguments(value.get("function")))
         for key in _list_argument_keys(value):
+            if (key != "arguments" or "function" in value) and _decode_string(value[key]):
+                yield {name: item for name, item in value.items() if name != key}
             if isinstance(arguments := value[key], dict):
                 others = [arguments | {k: _alter_numbers(v)} for k, v in arguments.items()]
             else:

@@ -16,12 +16,15 @@ from burstmesh.data.chat_marks import (
     TEXT_MARK,
     MarkedConversation,
     Rendering,
+    list_unknown_call_keys,
     map_strings,
     parse_rendering,
+    remove_call_key,
     remove_marks,
     remove_segment_marks,
 )
 from burstmesh.data.chat_records import (
+    CALL_FIELDS,
     Conversation,
     Message,
     RecordError,
@@ -147,17 +150,34 @@ class ChatRenderer:
         answers = finder.find_answers(has_tags := GENERATION_VARIABLE in template.variable_names)
         spans = [span for answer in answers for span in answer.spans]
         if not has_tags:  # With tags, the mask is that of transformers.
-            tokens = [token.span() for token in self._stripping_token.finditer(rendering.text)]
-            spans = [
-                (next((last for first, last in tokens if first < start < last), start), stop)
-                for start, stop in spans
-            ]
+            spans = self._exclude_stripped_whitespace(rendering.text, spans)
         self._report_omitted_fields(template, form, text)
         ends = [answer.end_token.span() for answer in answers]
         return Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
 
+    def _exclude_stripped_whitespace(
+        self, text: str, spans: list[tuple[int, int]], text_start: int = 0
+    ) -> list[tuple[int, int]]:
+        """Start each span after the whitespace that a preceding `rstrip` token includes."""
+        tokens = [token.span() for token in self._stripping_token.finditer(text, text_start)]
+        return [
+            (next((last for first, last in tokens if first < start < last), start), stop)
+            for start, stop in spans
+        ]
+
     def _report_omitted_fields(self, template: ChatTemplate, chat: Conversation, text: str) -> None:
         """An unknown field is not refused, since it may be an annotation such as the language."""
+
+        def report_omission(name: str, messages: list[Message], subject: str, target: str) -> None:
+            with suppress(RecordError):
+                if self._render_text(template, chat.variables, messages, False) == text:
+                    self._omitted_fields.add(name)
+                    print(
+                        f"warning: the chat template omits {subject}; to train on it, move it into "
+                        f"{target!r}, or set --chat-template",
+                        file=sys.stderr,
+                    )
+
         keys: set[str] = set()
         for message in chat.messages:
             keys.update(
@@ -167,14 +187,17 @@ class ChatRenderer:
             )
         for key in sorted(keys):
             messages = [{k: v for k, v in item.items() if k != key} for item in chat.messages]
-            with suppress(RecordError):
-                if self._render_text(template, chat.variables, messages, False) == text:
-                    self._omitted_fields.add(key)
-                    print(
-                        f"warning: the chat template omits the text of the message field {key!r}; "
-                        "to train on it, move it into 'content', or set --chat-template",
-                        file=sys.stderr,
-                    )
+            subject = f"the text of the message field {key!r}"
+            report_omission(key, messages, subject, "content")
+        for field in CALL_FIELDS:
+            calls = [message.get(field) for message in chat.messages]
+            for key in sorted(list_unknown_call_keys(calls)):
+                if (name := f"{field}.{key}") not in self._omitted_fields:
+                    messages = [
+                        item | {field: remove_call_key(item[field], key)} if field in item else item
+                        for item in chat.messages
+                    ]
+                    report_omission(name, messages, f"the field {name!r}", "arguments")
 
     def _concatenate_pair(self, chat: Conversation) -> Passage:
         if len(chat.messages) > 2 or any(map(chat.variables.get, ("tools", "documents"))):
@@ -188,6 +211,8 @@ class ChatRenderer:
         prompt = self._text_prefix + prompt
         text = prompt + completion.removesuffix(self._eos_token) + self._eos_token
         spans, ends = [(len(prompt), len(text))], [(len(text) - len(self._eos_token), len(text))]
+        # The prefix is added as ids, so it strips no whitespace.
+        spans = self._exclude_stripped_whitespace(text, spans, len(self._text_prefix))
         return Passage(
             text, True, True, 0, answer_spans=spans, end_token_spans=ends, is_text_pair=True
         )

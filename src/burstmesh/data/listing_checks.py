@@ -6,6 +6,7 @@ A suspicious match is refused and never omitted, since its name may also be that
 import glob
 import os
 import re
+import sys
 from collections.abc import Callable, Sequence
 from fnmatch import fnmatchcase
 
@@ -28,7 +29,10 @@ _UNDERSCORE_NAME = re.compile(r"^_[^=]*$")  # "_key=value" is a partition.
 
 
 def check_matches(
-    pattern: str, files: Sequence[File], is_new: Callable[[File], bool] = lambda file: True
+    pattern: str,
+    files: Sequence[File],
+    is_new: Callable[[File], bool] = lambda file: True,
+    allows_dangling_links: bool = False,
 ) -> None:
     """Refuse those of `files`, the matches of `pattern`, that are probably no data."""
     new_files = list(filter(is_new, files))
@@ -37,10 +41,13 @@ def check_matches(
         try:
             check_parents(pattern)
         except OSError as error:
-            raise InputError(
+            message = (
                 f"{pattern}: cannot list {error.filename}: {error.strerror}; mount the target of "
                 "that link, or remove the link"
-            ) from None
+            )
+            if not allows_dangling_links:
+                raise InputError(message) from None
+            print(f"warning: {message}", file=sys.stderr)
     locations, segments = {file.location for file in files}, pattern.split("/")
     is_job_output = any(file.name == "_SUCCESS" for file in files)
 

@@ -27,21 +27,17 @@ from burstmesh.data.chat_files import (
     count_stop_ids,
     encode_chat_files,
     find_conversation_ends,
-    hash_conversations,
     list_inner_stop_ids,
 )
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
-from burstmesh.data.formats import INDEX_SUFFIX
 from burstmesh.data.parallel import map_in_threads
-from burstmesh.data.passages import Passage
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
     PassageReader,
     Tokens,
     encode_batches,
-    group_passages,
     hash_batch,
     hash_to_hex,
     regroup_texts,
@@ -66,7 +62,6 @@ from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_def
 from burstmesh.errors import InputError
 
 PART_TOKENS = 2**25
-_EARLIER_RELEASE_CAUSE = ", or by an earlier release that gave it other tokens or targets"
 
 
 def prepare_corpus(
@@ -185,7 +180,7 @@ class _PrepareJob:
         byte_count = sum(file.size for file in self._output.new_files)
         with show_progress("Tokenizing", byte_count) as add_progress:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
-            batches = self._read_batches(reader, len(state.groups))
+            batches = reader.read_batches(self._output.new_files)
             for index in range(state.count_finished_parts(), len(state.parts)):
                 self._verify_part(index, batches, len(state.groups))
             if state.is_complete and not state.groups and next(batches, None):
@@ -284,65 +279,12 @@ class _PrepareJob:
         with show_progress("Comparing", byte_count) as add_progress:
             reader, start = PassageReader(self._options, self._skips_malformed, add_progress), 0
             for group_index, group in enumerate(self._state.groups):
-                batches = self._read_batches(reader, group_index)
+                batches = reader.read_batches(self._output.finished_files[group_index])
                 for index in range(start, start + group.part_count):
                     self._verify_part(index, batches, group_index)
                 start += group.part_count
                 if next(batches, None):
                     raise self._output.describe_conflict("other input text")
-
-    def _read_batches(self, reader: PassageReader, group_index: int) -> Iterator[Batch]:
-        output, groups = self._output, self._state.groups
-        batches = reader.read_batches([*output.finished_files, output.new_files][group_index])
-        group = groups[group_index] if group_index < len(groups) else None
-        start = sum(item.part_count for item in groups[:group_index])
-        parts = self._state.parts[start:][: group.part_count if group else None]
-        if (
-            not self._chat_encoder
-            or not (group.skipped_record_count if group else self._skips_malformed)
-            or not (stored_hashes := self._hash_version_4_chats(parts))
-        ):
-            return batches
-        # Version 4 may have skipped records after its last conversation too.
-        remaining_count = (
-            sys.maxsize if group and not parts[-1].has_all_chats else len(stored_hashes)
-        )
-
-        def select_chats(remaining_count: int, hashes: set[bytes]) -> Iterator[Passage]:
-            """Omit the records that version 4 skipped."""
-            earlier_count, omitted_count = reader.skipped_record_count, 0
-            for batch in batches:
-                words, _ = self._encoder.encode_passages(batch)
-                keys = hash_conversations(words, find_conversation_ends(words))
-                for chat, key in zip(batch, keys, strict=True):
-                    if key in hashes or remaining_count <= 0:
-                        remaining_count -= 1
-                        yield chat
-                    else:
-                        omitted_count += 1
-            reader.skipped_record_count += omitted_count
-            if group and reader.skipped_record_count - earlier_count > group.skipped_record_count:
-                raise output.describe_conflict(f"other input text{_EARLIER_RELEASE_CAUSE}")
-            if omitted_count:
-                print(
-                    f"skipped: {omitted_count:,} records, as by an earlier release", file=sys.stderr
-                )
-
-        chats = select_chats(remaining_count, set(stored_hashes))
-        return group_passages(chats, prepare_batches.BATCH_CHARACTERS)
-
-    def _hash_version_4_chats(self, parts: Sequence[Part]) -> list[bytes]:
-        """Return no hash if a file is missing or modified, which `_verify_part` handles."""
-        parts = [part for part in parts if not part.has_all_chats]
-        paths = {self._output.path / n: h for part in parts for n, h in part.file_hashes.items()}
-        if not all(p.exists() and hash_to_hex(p.read_bytes()) == h for p, h in paths.items()):
-            return []
-        return [
-            key
-            for path in paths
-            if path.suffix == INDEX_SUFFIX
-            for key in hash_conversations(np.load(path.with_suffix("")), np.fromfile(path, "<i8"))
-        ]
 
     def _verify_part(self, index: int, batches: Iterator[Batch], group_index: int) -> None:
         """Compare a recorded part with its text and its files, and write those that are missing.
@@ -364,11 +306,17 @@ class _PrepareJob:
         texts = encode_batches(self._get_encoder(group_index), batches)
         built_parts = list(self._build_parts(index, group_index, texts))
         if [built_part.file_hashes for built_part, _ in built_parts] != [part.file_hashes]:
-            cause = _EARLIER_RELEASE_CAUSE * is_outdated
-            raise self._output.describe_conflict(f"other input text{cause}")
+            if is_outdated:
+                # Version 4 did not record which conversations it skipped.
+                raise InputError(
+                    f"{self._output.path} was prepared with other input text, or by an earlier "
+                    "release that gave it other tokens or targets, or skipped records that are now "
+                    "accepted; prepare the inputs, or only the added ones, into a new --output"
+                )
+            raise self._output.describe_conflict("other input text")
         self._output.write_files(built_parts[0][1])
         if is_outdated:
-            state.parts[index] = msgspec.structs.replace(built_parts[0][0], has_all_chats=False)
+            state.parts[index] = built_parts[0][0]
 
     def _has_unchecked_chats(self, part: Part) -> bool:
         """Version 4 neither checked conversations nor counted their stop ids."""
@@ -467,7 +415,6 @@ class _PrepareJob:
             conversation_counts=dict(conversation_counts),
             stop_id_counts={} if chats is None else count_stop_ids(chats),
             inner_stop_ids=[] if chats is None else list_inner_stop_ids(chats),
-            has_all_chats=chats is not None,
             inner_separator_count=sum(
                 self._count_inner_separators(b, group_index) for b in batches
             ),

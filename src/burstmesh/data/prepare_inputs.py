@@ -43,8 +43,14 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
         matches = list(map(_list_legacy_matches, patterns, matches))
     if count_legacy_groups(state, output_directory) <= len(groups):
         recorded = {item for group in groups for item in group.inputs}
+        is_version_4_group = count_legacy_groups(state, output_directory, version=4) > len(groups)
         for pattern, pattern_files in zip(patterns, matches, strict=True):
-            check_matches(pattern, pattern_files, lambda file: identify_input(file) not in recorded)
+            check_matches(
+                pattern,
+                pattern_files,
+                lambda file: identify_input(file) not in recorded,
+                allows_dangling_links=is_version_4_group,
+            )
     if not has_legacy_listing:
         return InputListing(files)
     legacy_files = [file for pattern_files in matches for file in pattern_files]

@@ -82,8 +82,6 @@ class Part(msgspec.Struct, frozen=True):
     """Those that also are targets within an answer, and end no conversation's last answer."""
     inner_separator_count: int = 0
     """How often a record that keeps its special tokens has the separator between two texts."""
-    has_all_chats: bool = False
-    """False if it may lack conversations that version 4 skipped as malformed."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):
