@@ -152,7 +152,6 @@ def test_short_remainder_may_lose_as_much_as_a_whole_batch(monkeypatch, capsys, 
     assert "warning: the tokenizer cannot encode 1 of" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a share sees only the size on disk")
 def test_share_of_a_small_compressed_corpus_may_lose_as_much_as_a_single_job(monkeypatch):
     monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", 4_000)
     create_lossy_tokenizer("unknown token").save("source.json")

@@ -12,6 +12,7 @@ import io
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
 from pathlib import Path
@@ -220,6 +221,7 @@ class _PrepareJob:
             share.total,
             self._get_version(group_index),
         )
+        self._detect_whole_batch()
         failure = None
         try:
             store.write_share(share, self._encoder, self._skips_malformed)
@@ -238,6 +240,16 @@ class _PrepareJob:
         if failure:
             raise failure
         return pending
+
+    def _detect_whole_batch(self) -> None:
+        """Give a share the single job's limit on unknown text, which compressed sizes conceal."""
+        if self._encoder.min_batch_characters:
+            return
+        reader = PassageReader(self._options, self._skips_malformed)
+        with suppress(InputError):  # The share that has the malformed record reports it.
+            batch = next(reader.read_batches(self._output.new_files, is_counted=False), [])
+            if sum(len(item.text) for item in batch) >= prepare_batches.BATCH_CHARACTERS:
+                self._encoder.min_batch_characters = prepare_batches.BATCH_CHARACTERS
 
     def _assemble_shares(self, store: ShareStore) -> PrepareState:
         """Several jobs may do this at once, so it saves only the first and the last state."""
