@@ -8,3 +8,4 @@
   member still keeps its latest snapshot, and `verify` reports the missing records.
 - **Cost:** the steps after the backup are fetched or trained again.
 - **Test:** `test_later_snapshot_is_logged_only_if_the_log_has_lost_steps`.
+- **Incomplete at first.** An independent tester (a model) used live backups, whose vote is ahead of their log. A snapshot beyond the vote now shows the restore.

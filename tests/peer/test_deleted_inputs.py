@@ -12,7 +12,8 @@ from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from tests.peer.test_amended_sources import format_mixture, write_tokens
-from tests.support.meshes import run_peers
+from tests.support.deployment import read_output
+from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import append_text, create_run, list_checksums, run_cli
 
 
@@ -97,6 +98,27 @@ def test_fetching_fork_needs_no_base_model(tmp_path):
         fork_run(peer.directory, 2, fork.directory, fetches=True)
     with run_peers(forks, until_step=3):
         assert len({list_checksums(fork.directory)[-1] for fork in forks}) == 1
+
+
+def test_fork_computes_no_step_from_the_placeholder_of_its_base_model(tmp_path):
+    """No lab holds the fork's step, so they would begin with step 1."""
+    create_run(tmp_path, model={"layers": 1})
+    run_cli("reference", tmp_path / "run.toml", "--dir", tmp_path / "base-run", "--until-step", 1)
+    run_cli("export", tmp_path / "base-run", "--output", tmp_path / "base")
+    (run_path := tmp_path / "fine-tune.toml").write_text(
+        'steps = 9\nmodel.init_from = "./base"\nbatch.sequences = 2\n'
+        'data = {dtype = "uint16", files = ["corpus/train-0.bin"]}\n'
+    )
+    peers = create_peers(load_run_config(run_path), tmp_path, [1, 0])
+    with run_peers(peers, until_step=1):
+        pass
+    shutil.rmtree(tmp_path / "base")
+    forks = [LocalPeer(tmp_path / name, [], ["--workers", "1"]) for name in ("a", "b")]
+    for peer, fork in zip(peers, forks, strict=True):
+        fork_run(peer.directory, 2, fork.directory, fetches=True)
+    with run_peers([], until_step=1, other_peers=forks):
+        wait_until(lambda: any(f.has_step(1) or "model.init_from" in read_output(f) for f in forks))
+        assert not any(fork.has_step(1) for fork in forks)
 
 
 def test_deleted_manifest_of_an_open_source_is_built_again(tmp_path):

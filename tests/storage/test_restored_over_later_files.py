@@ -14,7 +14,7 @@ from burstmesh.storage.votes import VoteFile
 from tests.support.runs import create_run
 
 
-@pytest.mark.parametrize(("voted_step", "expected_step"), [(20, 20), (49, 48)])
+@pytest.mark.parametrize(("voted_step", "expected_step"), [(20, 20), (23, 20), (49, 48)])
 def test_later_snapshot_is_logged_only_if_the_log_has_lost_steps(
     tmp_path, voted_step, expected_step
 ):
@@ -27,4 +27,4 @@ def test_later_snapshot_is_logged_only_if_the_log_has_lost_steps(
     VoteFile(DiskDirectory(directory / "data"), None).write(vote)
     opened = open_run(run, get_layout(run), directory, member_count=3)
     assert opened.restored.head.step == opened.store.log.head.step == expected_step
-    assert bool(opened.store.log.list_lost_steps()) == (voted_step > 20)
+    assert bool(opened.store.log.list_lost_steps()) == (expected_step > 20)

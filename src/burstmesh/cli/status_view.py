@@ -77,7 +77,10 @@ def _render_core_use(members: list[MemberStatus]) -> Table:
 
 def _describe_status(status: PeerStatus) -> dict[str, str]:
     latest, pool = status.latest_step, status.pool
-    rows = {"Waiting for": f"{status.waiting_for} ({status.seconds_since_commit:.1f} s)"}
+    waiting_for = status.waiting_for
+    if status.state == "paused":
+        waiting_for = f"nothing: paused at --until-step {status.last_step}"
+    rows = {"Waiting for": f"{waiting_for} ({status.seconds_since_commit:.1f} s)"}
     rows |= {f"Step {step.step:,}": step.describe_progress() for step in status.open_steps}
     if status.loss is not None:
         held_out = ""

@@ -307,11 +307,14 @@ def load_starting_state(
     """Return state 0, or zeros in its place if it is unavailable and no step can use it."""
     try:
         return load_initial_state(run, layout, path, weights_hash)
-    except InputError:
+    except InputError as error:
         if not (run.model.init_from and _fetches_first_state(path)):
             raise
+        reason = f"{error}; if no member has a snapshot, restore model.init_from and restart"
     (weights := allocate_state_array(layout.size)).fill(0)
-    return TrainingState(run, layout, weights)
+    state = TrainingState(run, layout, weights)
+    state.placeholder_reason = reason
+    return state
 
 
 def _fetches_first_state(path: Path) -> bool:

@@ -2,13 +2,14 @@
 
 import itertools
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
-from burstmesh.errors import ProtocolError
+from burstmesh.config.run import Amendments
+from burstmesh.errors import ProtocolError, UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -29,7 +30,7 @@ from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
 from burstmesh.mesh.step import MeshStep, OpenSteps
-from burstmesh.mesh.step_contribution import WorkerPool
+from burstmesh.mesh.step_contribution import Tokens, WorkerPool
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
@@ -78,11 +79,17 @@ class StepDriver:
         )
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.speed = SpeedMeter(context, self.steps.get_plans)
+
+        def read_shards(step: int, indices: Iterable[int], amendments: Amendments) -> Tokens:
+            if not (state := replica.state).step and state.placeholder_reason:
+                raise UnavailableError(state.placeholder_reason)
+            return context.ports.read_shards(step, indices, amendments)
+
         self.contribution = Contribution(
             runtime,
             neighbors,
             pool,
-            context.ports.read_shards,
+            read_shards,
             self.steps,
             len(self._layout.gradient_chunks),
         )

@@ -295,8 +295,6 @@ class Monitor:
     def _describe_wait(self) -> str:
         if self.divergence:
             return f"a rescue: {self.divergence}"
-        if self._is_paused():
-            return f"nothing: paused at --until-step {self._node.driver.last_step}"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")
 
     def _get_role(self) -> PeerRole:

@@ -97,6 +97,9 @@ def _list_second_moment_sizes(run: RunConfig, layout: Layout) -> list[int]:
 class TrainingState:
     """The weights and both moments after `step` steps, as flat arrays in layout order."""
 
+    placeholder_reason = ""
+    """Why zeros stand for the weights of state 0. Nothing may be computed from them."""
+
     def __init__(
         self, run: RunConfig, layout: Layout, weights: Floats, moments: Sequence[Floats] = ()
     ) -> None:

@@ -90,7 +90,8 @@ function renderPage({ status, curves, headline, remaining_s, open_steps }) {
   setText("held-out-step", status.held_out_step ? `at step ${formatNumber(status.held_out_step)}` : "");
   setText("goodput", formatNumber(status.state === "training" ? status.tokens_per_second : null));
   setText("remaining", formatDuration(remaining_s));
-  setText("waiting-for", `${status.waiting_for} (${formatDuration(status.seconds_since_commit)})`);
+  const waitingFor = status.state === "paused" ? `nothing: paused at --until-step ${status.last_step}` : status.waiting_for;
+  setText("waiting-for", `${waitingFor} (${formatDuration(status.seconds_since_commit)})`);
   const progress = Object.entries(open_steps).map(([step, text]) => `${step}: ${text}`);
   setText("open-steps", progress.join("\n") || "none");
   setText("pace", status.pace ? `${status.pace.limit}: ${status.pace.reason}` : "-");
