@@ -93,7 +93,11 @@ def test_credential_file_is_renewed_only_with_the_members_copy(tmp_path):
         (False, False),
         (True, False),
         pytest.param(
-            False, True, marks=pytest.mark.xfail(strict=True, reason="no copy outlasts the reboot")
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no copy outlasts the reboot"
+            ),
         ),
     ],
 )
