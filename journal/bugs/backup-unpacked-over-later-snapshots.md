@@ -9,3 +9,4 @@
 - **Cost:** the steps after the backup are fetched or trained again.
 - **Test:** `test_later_snapshot_is_logged_only_if_the_log_has_lost_steps`.
 - **Incomplete at first.** An independent tester (a model) used live backups, whose vote is ahead of their log. A snapshot beyond the vote now shows the restore.
+- **Open.** If the latest snapshot lies between a live backup's log and its vote, the mesh still stalls: `test_snapshot_between_a_live_backups_log_and_vote_loses_no_record`.

@@ -1,16 +1,19 @@
 """The norms that a worker reports show one wrong shard, whatever the size of its task."""
 
+import math
 import time
 from queue import SimpleQueue
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.sums import decode_terms
 from burstmesh.transfer.weight_coding import compute_digest
-from burstmesh.worker import executor
+from burstmesh.worker import compute, executor
 from burstmesh.worker.compute import Job
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.meter import BusyMeter
@@ -91,3 +94,27 @@ def test_a_large_healthy_shard_does_not_raise_the_limit_for_the_others(monkeypat
         return compute_norms(SHARD_COUNT)[0]
 
     assert compute_loss_norm(26) > 16 * compute_loss_norm(2)
+
+
+def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
+    """A wrong rounding or addition leaves the shards' own norms unchanged."""
+    healthy_norms, summarize = compute_norms(SHARD_COUNT), compute.summarize_packed
+
+    def scale_sum(*arguments):
+        checksum, square_sum = summarize(*arguments)
+        return checksum, 30**2 * square_sum
+
+    monkeypatch.setattr(compute, "summarize_packed", scale_sum)
+    assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="correlated shards could explain it")
+def test_a_wrong_sum_of_very_many_shards_is_an_outlier():
+    job = SimpleNamespace(role_id=1, shards=range(1024), settings=SimpleNamespace(quantum_shift=0))
+    chunk = SimpleNamespace(chunk=True, index=0, size=64)
+    shard_norm = math.sqrt(summarize_packed(pack(np.full(64, 100, np.int64)), 64)[1])
+    emitter = compute.SumEmitter(job, is_exact=True)
+    emitter.add_shard_norm(0, shard_norm)
+    # Uncorrelated shards add up to 32 times one.
+    term = emitter.build_term(chunk, pack(np.full(64, 20 * 32 * 100, np.int64)), b"")
+    assert decode_terms(term)["norm"].item() > 16 * shard_norm

@@ -87,7 +87,10 @@ class SumEmitter:
         else:  # The estimate of a single block is only a power of two.
             norm = math.hypot(*unpack(packed, chunk.size).tolist())
         # Gradients are correlated, so a sum's norm can be `shard_count` times its largest shard's.
-        norm = max(norm / shard_count, self._largest_shard_norms.pop(chunk.index, 0.0))
+        # Beyond that and the estimate's error, its rounding or addition is wrong.
+        largest_norm = self._largest_shard_norms.pop(chunk.index, 0.0)
+        is_explained = not chunk.chunk or norm <= 1.5 * shard_count * largest_norm
+        norm = max(norm / (shard_count if is_explained else math.sqrt(shard_count)), largest_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections)
 
