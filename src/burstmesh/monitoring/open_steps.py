@@ -11,15 +11,13 @@ from burstmesh.monitoring.status import OpenStep
 def list_open_steps(node: MeshNode) -> list[OpenStep]:
     peers, replica, open_steps = node.get_peers(), node.replica, []
     last_number = max((s.step for s in replica.get_stored_versions()), default=replica.step)
+    # One lab whose workers are paused has begun nonetheless, and the others take its shards.
+    has_workers = any(heartbeat.pool.capacity.worker_count for heartbeat in peers.values())
     for number in range(replica.step, min(last_number, node.driver.last_step) + 1):
         step, pending = node.steps.find_step(number), set[str]()
         if step and step.plan and not step.is_complete:
             pending = _find_pending_labs(step.plan, replica.run.get_shard_count(number), peers)
-        begun = {
-            name
-            for name, heartbeat in peers.items()
-            if heartbeat.pool.has_begun(number) and heartbeat.pool.capacity.worker_count
-        }
+        begun = {name for name, h in peers.items() if has_workers and h.pool.has_begun(number)}
         open_steps.append(
             OpenStep(
                 step=number,
