@@ -176,3 +176,6 @@ A model that had written none of these changes compared the tests with those of 
 - The tests with `has_earlier_norms` in test_links.py, test_overlap.py, test_reduction.py and test_scheduling.py keep their limits, but time a first step
   with injected medians, which no real pool has. No test bounds a real first step with its audit at their sizes.
 - `ProcessPool` always injects medians, so none of its tests covers a real first step. Tests of whole peers do.
+
+`test_promises_hold_with_real_serial_and_overlapping_pools` requires a kill among its random faults. After the fixes of audits, its three seeds drew none with two
+versions, although the promises held. It keeps those seeds, and adds further ones until a kill has happened.

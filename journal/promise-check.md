@@ -129,5 +129,10 @@ The second column's cause was not isolated. Muon enlarges the small singular val
   therefore did nothing. Of five early signals, four were lost with an ignored SIGINT, and none with the default. The driver now restores the default.
   Without these two kinds of events, the first two soaks' records have no violation, and all their tampered copies are rejected.
 - With the default restored, such an early SIGINT prints Python's `KeyboardInterrupt` traceback. The manual promises nothing else. The checker now accepts that as a process's only output.
-- The third soak restored the `data/` of a wiped peer that had not yet created one, and the driver raised an exception. That is not fixed:
-  `damage_disk` should accept a missing directory. The record lacks the final logs, but its 43,865 checksums of 5,767 steps equal those of `reference` at 6671c62d.
+- The third soak restored the `data/` of a wiped peer that had not yet created one, and the driver raised an exception. That has
+  [since been fixed](bugs/promise-check-crashes-without-data.md). The record lacks the final logs, but its 43,865 checksums of 5,767 steps equal those of `reference` at 6671c62d.
+
+## A soak that exits with 0
+
+With the first fixes of identifiers, audits, spill files and numerics after 4aa466f6, `--workload soak --seconds 3900` committed 14,763 steps under 2,963 faults, on a machine
+with load averages of 20 to 100. Its checker found no violation, and rejected all 13 tampered copies. The later fixes of access, starts, halts and audits were not in that code.

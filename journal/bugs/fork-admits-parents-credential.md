@@ -9,3 +9,4 @@
 - **Cost.** Pilots need new credentials for a fork.
 - **Test.** `test_credential_admits_to_the_pool_of_its_issuer_only`, and `test_init_with_a_members_key_revokes_its_earlier_credentials`.
   A tester's reproduction of another bug needs one credential in a fork and its parent, so it now deletes the fork's `revocations.json`.
+  The testers' load driver kept its pilots across a fork, so a copy of it issues new credentials there.

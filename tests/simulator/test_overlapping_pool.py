@@ -127,7 +127,10 @@ def test_promises_hold_with_real_serial_and_overlapping_pools(monkeypatch, versi
     step_counts, counters = set(), Counter()
     wrap_method(monkeypatch, Membership, "assign_workers", assign_workers)
     hosts = {"workers_per_machine": 4, "has_host_aggregators": True, "aggregator_count": 0}
-    for seed in range(3):
+    # Faults are drawn at random, so further seeds follow the first three until one has had a kill.
+    for seed in range(12):
+        if seed >= 3 and counters["fault:kill"]:
+            break
         scenario = create_scenario(seed, 3, FAULT_NAMES)
         profile = replace(scenario.worker_profile, version_counts=(version_count,), **hosts)
         outcome = run_with_delay(replace(scenario, worker_profile=profile))
