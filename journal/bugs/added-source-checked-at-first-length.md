@@ -6,4 +6,4 @@
 - **Cause.** `TokenStream` knew only `model.context_length` of step 1.
 - **Fix.** These checks and the count take the length of the step from which the source is added.
 - **Cost.** None.
-- **Test.** `tests/data/test_added_context_length.py`.
+- **Test.** `tests/data/test_chat_context_length.py`.
