@@ -1,6 +1,10 @@
 """The function handler in examples/, with a mock of the platform's context."""
 
+import os
 import runpy
+import subprocess
+import sys
+import zipfile
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,6 +17,17 @@ from tests.support.runs import write_run
 
 HANDLER = runpy.run_path(str(Path(__file__).parents[2] / "examples/function/handler.py"))
 MODEL = {"layers": 8, "width": 128, "heads": 4, "context_length": 512}
+BUILD_PACKAGE_PATH = Path(__file__).parents[2] / "examples/function/build-package"
+PIP_SOURCE = """
+import os, pathlib, py_compile, sys
+
+target = pathlib.Path(sys.argv[sys.argv.index("--target") + 1])
+(target / "bin").mkdir(exist_ok=True)
+(path := target / "module.py").write_text("")
+os.utime(path, (1_700_000_001, 1_700_000_001))
+py_compile.compile(path, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
+"""
+"""A mock of `pip install --target`, which writes bytecode with its source's time in seconds."""
 
 
 def invoke_handler(is_near_deadline):
@@ -60,3 +75,15 @@ def test_function_raises_if_its_worker_is_killed(tmp_path, monkeypatch, statemen
     monkeypatch.syspath_prepend(tmp_path)
     with pytest.raises(RuntimeError, match="too little memory"):
         invoke_handler(lambda: False)
+
+
+def test_bytecode_in_a_functions_package_stays_valid(tmp_path):
+    (tmp_path / "pip.py").write_text(PIP_SOURCE)
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    command = [BUILD_PACKAGE_PATH, tmp_path / "package"]
+    subprocess.run(command, cwd=tmp_path, env={"PATH": path}, check=True)
+    with zipfile.ZipFile(tmp_path / "package.zip") as archive:
+        header = archive.read(f"__pycache__/module.{sys.implementation.cache_tag}.pyc")
+        source_second = archive.getinfo("module.py").date_time[5]
+    is_hash_based, compiled_time = header[4] & 1, int.from_bytes(header[8:12], "little")
+    assert is_hash_based or compiled_time % 60 == source_second
