@@ -1,7 +1,9 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
 import os
+import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,13 @@ from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
 from burstmesh.launch.host_plan import PILOT_BYTES
 from tests.support.custom_models import requires_cgroups
+
+FILL_PAGE_CACHE = """
+import mmap, tempfile
+with tempfile.TemporaryFile(dir="/var/tmp") as file:
+    file.truncate(128 << 20)
+    mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)[::4096]
+"""
 
 
 def test_group_is_kept_while_its_owner_lives_whatever_its_process_id(tmp_path, monkeypatch):
@@ -45,6 +54,44 @@ def test_only_a_kill_for_the_own_limit_is_an_exceeded_cap(tmp_path, version, is_
     }
     write_files(tmp_path, texts)
     assert caps.is_out_of_memory("") == is_own_limit
+
+
+@requires_cgroups
+@pytest.mark.parametrize("is_own_limit", [False, True])
+def test_kill_after_page_cache_has_filled_the_cap_is_attributed_to_its_limit(is_own_limit):
+    def run_program(source):
+        return subprocess.run(
+            [sys.executable, "-S", "-c", source], preexec_fn=caps.enter
+        ).returncode
+
+    job = cgroups.get_own_cgroup().create_owned_child()
+    caps = CgroupCaps(job.create_child("worker-a"), cap_bytes := 64 << 20)
+    try:
+        assert run_program(FILL_PAGE_CACHE) == 0
+        assert (caps.cgroup.get_peak_memory_bytes() or cap_bytes) > cap_bytes - (1 << 20)
+        job.set_memory_cap(2 * cap_bytes if is_own_limit else cap_bytes // 2)
+        assert run_program(f"b'x' * {cap_bytes}") == -signal.SIGKILL
+        assert caps.cgroup.get_oom_kill_count()
+        assert caps.is_out_of_memory("") == is_own_limit
+    finally:
+        caps.release()
+        job.remove()
+
+
+@pytest.mark.parametrize(
+    ("delegated", "enabled"), [("memory pids", "+memory"), ("cpu memory", "+memory +cpu")]
+)
+def test_delegated_memory_controller_suffices_for_a_cgroup(
+    tmp_path, monkeypatch, delegated, enabled
+):
+    write_files(tmp_path, {"cgroup.controllers": delegated, "cgroup.procs": ""})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
+    child = cgroups.get_own_cgroup().create_child("worker-a")
+    assert (child.version, child.has_cpu_controller) == (2, "cpu" in delegated)
+    assert (tmp_path / "cgroup.subtree_control").read_text() == enabled
+    write_files(tmp_path, {"cgroup.controllers": "cpu pids"})
+    with pytest.raises(OSError, match="memory controller is not delegated"):
+        cgroups.get_own_cgroup()
 
 
 def test_memory_high_limits_a_budget_but_caps_no_worker(tmp_path, monkeypatch):
@@ -89,18 +136,17 @@ def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
 
 
 @requires_cgroups
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="only the owner's launcher kills them"
-)
 def test_the_next_owner_kills_the_processes_of_a_dead_owners_workers():
     parent = cgroups.get_own_cgroup().create_owned_child()
     dead_owner = parent.create_owned_child()
     worker_cgroup = dead_owner.create_child("worker-a")
     child = subprocess.Popen(["sleep", "600"], preexec_fn=worker_cgroup.enter)
     try:
+        parent.create_owned_child().remove()
+        assert child.poll() is None
         dead_owner._locks.close()
         parent.create_owned_child().remove()
-        child.wait(2)
+        assert child.wait(30) == -signal.SIGKILL
     finally:
         child.kill()
         child.wait()

@@ -160,6 +160,44 @@ def test_processes_in_a_workers_cgroup_end_with_a_killed_supervisor(tmp_path, is
             child.kill()
 
 
+def patch_supervisors(directory, monkeypatch, source):
+    """Make each later supervisor run `source` at its start."""
+    (directory / "sitecustomize.py").write_text(source)
+    monkeypatch.setenv("PYTHONPATH", str(directory))
+
+
+def test_worker_and_its_child_end_with_a_killed_supervisor_without_prctl(tmp_path, monkeypatch):
+    async def check_launcher(harness):
+        harness.launcher.launch("a")
+        await wait_until(lambda: harness.get_events("ready"))
+        pids = [harness.get_events("ready")[0].pid, int((tmp_path / "pid").read_text())]
+        assert (tmp_path / "refused").exists()
+        os.kill(harness.get_events("supervisor")[0].pid, signal.SIGKILL)
+        await wait_until(lambda: not any(Path(f"/proc/{pid}/exe").exists() for pid in pids))
+
+    source = "import pathlib, burstmesh.parent_death as module\n"
+    source += f"module._libc.prctl = lambda *_: pathlib.Path('{tmp_path}/refused').touch()"
+    patch_supervisors(tmp_path, monkeypatch, source)
+    script = f"sleep 100 & echo $! > {tmp_path}/pid; echo ready; exec sleep 100"
+    monkeypatch.setitem(globals(), "STUB_COMMAND", ("/bin/sh", "-c", script))
+    run_scenario(check_launcher, tmp_path, enforcement="rlimit")
+
+
+@pytest.mark.skipif(not can_create_cgroups(), reason="this user cannot create cgroups")
+def test_cgroup_without_a_cpu_controller_holds_both_caps(tmp_path, monkeypatch):
+    async def check_launcher(harness):
+        await harness.run_workers("spin")
+        (start,), (end,) = harness.get_events("start"), harness.get_events("exit")
+        assert end.cpu_seconds >= 0.3
+        assert end.cpu_seconds / (end.time - start.time) < 0.3
+        assert (await harness.run_workers("allocate-100"))[0].kind == "out_of_memory"
+
+    source = "from burstmesh.launch.cgroups import Cgroup\n"
+    source += "Cgroup.has_cpu_controller, Cgroup.set_cpu_quota = False, None"
+    patch_supervisors(tmp_path, monkeypatch, source)
+    run_scenario(check_launcher, tmp_path, enforcement="cgroup", worker_cpus=0.1)
+
+
 def test_workers_die_with_their_peer(tmp_path, enforcement):
     program = f"""
 import asyncio, pathlib

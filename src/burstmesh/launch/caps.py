@@ -33,28 +33,49 @@ class Caps:
         """Free what the caps hold, once the process has been reaped."""
 
 
-class CgroupCaps(Caps):
+class DutyCycleCaps(Caps):
+    """A CPU quota by a duty cycle of SIGSTOP and SIGCONT."""
+
+    _duty_cycle: DutyCycle | None = None
+
+    def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
+        if self._duty_cycle:
+            self._duty_cycle.cancel()
+            self._duty_cycle.resume_process()
+        self._duty_cycle = DutyCycle(pid, cpus) if cpus else None
+
+    def release(self) -> None:
+        if self._duty_cycle:
+            self._duty_cycle.cancel()
+
+
+class CgroupCaps(DutyCycleCaps):
     def __init__(self, cgroup: Cgroup, memory_cap_bytes: int) -> None:
         self.cgroup = cgroup
         cgroup.set_memory_cap(memory_cap_bytes)
+        cgroup.watch_oom_events()
 
     def enter(self) -> None:
         self.cgroup.enter()
 
     def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
-        self.cgroup.set_cpu_quota(cpus)
+        if self.cgroup.has_cpu_controller:
+            self.cgroup.set_cpu_quota(cpus)
+        else:
+            super().set_cpu_quota(pid, cpus)
 
     def is_out_of_memory(self, error_output: str) -> bool:
         return self.cgroup.has_exceeded_cap()
 
     def release(self) -> None:
+        super().release()
         with contextlib.suppress(OSError):
             self.cgroup.kill_processes()  # A custom model may have started some.
         self.cgroup.remove()
 
 
-class RlimitCaps(Caps):
-    """An rlimit, and for a CPU quota a duty cycle of SIGSTOP and SIGCONT.
+class RlimitCaps(DutyCycleCaps):
+    """A memory cap by an rlimit.
 
     RLIMIT_DATA counts every private writable mapping, whether resident, swapped or untouched.
     RLIMIT_AS also counts libraries, so it is a soft limit, which the worker raises by their size.
@@ -63,7 +84,6 @@ class RlimitCaps(Caps):
     def __init__(self, enforcement: Enforcement, memory_cap_bytes: int) -> None:
         self._resource: int = getattr(resource, RLIMIT_NAMES[enforcement])
         self._memory_cap_bytes = memory_cap_bytes
-        self._duty_cycle: DutyCycle | None = None
 
     def enter(self) -> None:
         _, inherited = resource.getrlimit(self._resource)
@@ -73,19 +93,9 @@ class RlimitCaps(Caps):
         hard_limit = inherited if self._resource == resource.RLIMIT_AS else limit
         resource.setrlimit(self._resource, (limit, hard_limit))
 
-    def set_cpu_quota(self, pid: int, cpus: float | None) -> None:
-        if self._duty_cycle:
-            self._duty_cycle.cancel()
-            self._duty_cycle.resume_process()
-        self._duty_cycle = DutyCycle(pid, cpus) if cpus else None
-
     def is_out_of_memory(self, error_output: str) -> bool:
         pattern = "MemoryError|can('|no)t (allocate memory|start new thread)|failed to map segment"
         return re.search(pattern, error_output, re.I) is not None
-
-    def release(self) -> None:
-        if self._duty_cycle:
-            self._duty_cycle.cancel()
 
 
 def enter_leaf_cgroup(config: LauncherConfig) -> None:
@@ -125,7 +135,8 @@ def _probe_cgroup(cpus: float) -> int:
         child.set_memory_cap(cap_probe.CGROUP_CAP_BYTES)
         if not _run_probe("cgroup", *child.get_membership_paths()):
             raise OSError("a test process was not held to its group's memory limit")
-        child.set_cpu_quota(cpus)
+        if child.has_cpu_controller:
+            child.set_cpu_quota(cpus)
     finally:
         parent.remove()
     return parent.version

@@ -24,20 +24,30 @@ CFS_PERIOD_US = 20_000
 
 
 class Cgroup:
-    """One group: a directory for each controller, which under version 2 are all the same."""
+    """One group: a directory for each controller, which under version 2 are all the same.
+
+    Under version 2, "cpu" is absent if that controller is not delegated.
+    """
 
     def __init__(self, version: int, directories: dict[str, Path]) -> None:
         self.version = version
         self.directories = directories
         self._period_us = 0
         self._locks = contextlib.ExitStack()
+        self._oom_counters: list[int] = []
+        """Under version 1, the eventfds of `watch_oom_events`: the parent's, and this group's."""
+
+    @property
+    def has_cpu_controller(self) -> bool:
+        return "cpu" in self.directories
 
     def get_child(self, name: str) -> "Cgroup":
         return Cgroup(self.version, {key: path / name for key, path in self.directories.items()})
 
     def create_child(self, name: str) -> "Cgroup":
         if self.version == 2:
-            self._write_file("memory", "cgroup.subtree_control", "+memory +cpu")
+            controllers = "+memory +cpu" if self.has_cpu_controller else "+memory"
+            self._write_file("memory", "cgroup.subtree_control", controllers)
         child = self.get_child(name)
         try:
             for path in child.directories.values():
@@ -52,6 +62,7 @@ class Cgroup:
 
         The owner holds a lock on each directory. A process id has no meaning in another namespace.
         """
+        self.kill_orphans()
         for parent in set(self.directories.values()):
             for path in parent.glob(f"{OWNED_PREFIX}[0-9]*"):
                 with contextlib.suppress(OSError), _lock_directory(path):
@@ -65,18 +76,20 @@ class Cgroup:
             except (BlockingIOError, FileNotFoundError):
                 child.remove()  # Another process took it for a leftover before it was locked.
 
-    def kill_orphans(self, owner_pid: int) -> None:
-        """Kill all processes in the groups that `owner_pid` has created here, if it is dead."""
-        for path in self.directories["memory"].glob(f"{OWNED_PREFIX}{owner_pid}-*"):
+    def kill_orphans(self) -> None:
+        """Kill all processes in the workers' groups that dead owners have created here."""
+        for path in self.directories["memory"].glob(f"{OWNED_PREFIX}[0-9]*"):
             with contextlib.suppress(OSError), _lock_directory(path):
-                for directory, _, _ in os.walk(path):
-                    Cgroup(self.version, {"memory": Path(directory)}).kill_processes()
+                for directory in [*path.glob("worker-*"), *path.glob("cpu-set/worker-*")]:
+                    Cgroup(self.version, {"memory": directory}).kill_processes()
 
     def remove(self) -> None:
         """Remove this group and its descendants, except those that still contain a process."""
         for root in set(self.directories.values()):
             _remove_tree(root)
         self._locks.close()
+        while self._oom_counters:
+            os.close(self._oom_counters.pop())
 
     def kill_processes(self) -> None:
         for pid in self._read_file("memory", "cgroup.procs").split():
@@ -130,7 +143,7 @@ class Cgroup:
 
     def get_cpu_seconds(self) -> float:
         if self.version == 2:
-            return self._read_key("cpu", "cpu.stat", "usage_usec") / 1e6
+            return self._read_key("cpuacct", "cpu.stat", "usage_usec") / 1e6
         return int(self._read_file("cpuacct", "cpuacct.usage")) / 1e9
 
     def get_peak_memory_bytes(self) -> int | None:
@@ -143,12 +156,27 @@ class Cgroup:
         name = "memory.events" if self.version == 2 else "memory.oom_control"
         return self._read_key("memory", name, "oom_kill")
 
+    def watch_oom_events(self) -> None:
+        """Version 1 notifies a group that reaches its limit, and all descendants of that group.
+
+        So only the notifications that this group's parent lacks are for this group's limit.
+        """
+        if self.version == 1:
+            with contextlib.suppress(OSError):  # PREEMPT_RT and sandboxes have no notifications.
+                for path in (self.directories["memory"].parent, self.directories["memory"]):
+                    self._oom_counters.append(_open_oom_counter(path))
+
     def has_exceeded_cap(self) -> bool:
-        """The kernel also counts a kill for an ancestor's limit, or for the machine's memory."""
+        """Call it once. The kernel also counts a kill for an ancestor's or the machine's limit."""
         if not self.get_oom_kill_count():
             return False
         if self.version == 2:
             return self._read_key("memory", "memory.events", "oom") > 0
+        if len(self._oom_counters) == 2:
+            # The kernel notifies the parent first, so its counter is read last.
+            own_count, parent_count = map(_read_counter, reversed(self._oom_counters))
+            if own_count <= parent_count:
+                return False
         cap_bytes = int(self._read_file("memory", "memory.limit_in_bytes"))
         paths = self.directories["memory"].glob("memory.*max_usage_in_bytes")  # Also with swap.
         return any(int(path.read_text()) > cap_bytes - _MAX_CHARGE_BYTES for path in paths)
@@ -176,9 +204,10 @@ def get_own_cgroup() -> Cgroup:
     if "" not in directories:
         raise OSError("no cgroup file system is mounted")
     path = directories[""].parent if directories[""].name == LEAF_NAME else directories[""]
-    own = Cgroup(2, dict.fromkeys(V1_CONTROLLERS, path))
-    if not {"memory", "cpu"} <= set((path / "cgroup.controllers").read_text().split()):
-        raise OSError(f"the memory and cpu controllers are not both delegated to {path}")
+    delegated = (path / "cgroup.controllers").read_text().split()
+    if "memory" not in delegated:
+        raise OSError(f"the memory controller is not delegated to {path}")
+    own = Cgroup(2, {name: path for name in V1_CONTROLLERS if name != "cpu" or name in delegated})
     if (path / "cgroup.procs").read_text().split() == [str(os.getpid())]:
         (path / LEAF_NAME).mkdir(exist_ok=True)
         own.get_child(LEAF_NAME).enter()
@@ -240,6 +269,21 @@ def _lock_directory(path: Path) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
+
+
+def _open_oom_counter(path: Path) -> int:
+    """Return an eventfd that counts the OOM notifications of the version 1 group at `path`."""
+    with contextlib.ExitStack() as on_error, open(path / "memory.oom_control") as control:
+        on_error.callback(os.close, descriptor := os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK))
+        (path / "cgroup.event_control").write_text(f"{descriptor} {control.fileno()}")
+        on_error.pop_all()
+    return descriptor
+
+
+def _read_counter(descriptor: int) -> int:
+    with contextlib.suppress(BlockingIOError):
+        return os.eventfd_read(descriptor)
+    return 0
 
 
 def _remove_tree(root: Path) -> None:

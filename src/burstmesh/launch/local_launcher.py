@@ -86,13 +86,13 @@ class LocalLauncher:
                 self._socket.shutdown(socket.SHUT_RDWR)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._process.wait(CLOSE_TIMEOUT_S)
-            self._kill_orphans(self._process.pid)
+            self._kill_orphans()
 
-    def _kill_orphans(self, supervisor_pid: int) -> None:
-        """The workers die with a killed supervisor, but the processes that they started do not."""
+    def _kill_orphans(self) -> None:
+        """A process that has left the process group of a killed supervisor outlives it."""
         if self._config.kind == "local" and self._config.enforcement == "cgroup":
             with contextlib.suppress(OSError):
-                get_own_cgroup().kill_orphans(supervisor_pid)
+                get_own_cgroup().kill_orphans()
 
     def _send_request(self, request: msgspec.Struct) -> None:
         if self._writer and not self._writer.is_closing():
@@ -125,7 +125,7 @@ class LocalLauncher:
             logger.warning("the workers' supervisor process ended; restarting it")
             if self._process:
                 self._process.poll()
-                self._kill_orphans(self._process.pid)
+                self._kill_orphans()
 
     async def _run_supervisor(self) -> None:
         self._socket, supervisor_end = socket.socketpair()

@@ -2,8 +2,8 @@
 
 It is separate from the peer so that forks and cgroup writes never delay the peer's event loop, and
 so that something survives the peer's SIGKILL: at end of file on its socket it ends every worker and
-removes every cgroup. If it is killed itself, the kernel kills the workers, and the next supervisor
-removes the cgroups.
+removes every cgroup. If it is killed itself, the kernel kills the workers and their children, and
+the next supervisor empties and removes the cgroups.
 
 A worker writes "ready" and "step K" lines to its standard output, and its errors to standard error.
 The status lines of a pilot's worker are passed on to the launcher.
@@ -35,7 +35,7 @@ from burstmesh.launch.supervisor_protocol import (
     encode_line,
 )
 from burstmesh.net.sockets import raise_descriptor_limit
-from burstmesh.parent_death import EXEC_FAILED_STATUS
+from burstmesh.parent_death import EXEC_FAILED_STATUS, kill_process_group_at_exit
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
 from burstmesh.worker.address_limit import LACKS_CGROUP_VARIABLE, RLIMIT_VARIABLE
 from burstmesh.worker.roles import ROLE_VARIABLE, computes_shards
@@ -75,7 +75,7 @@ class Supervisor:
             self._cpu_set_cgroup = self.cgroup.create_child("cpu-set")
             cpus = max(1, setup.worker_count) * config.worker_cpus
             # A quota that the affinity already implies would only throttle at period boundaries.
-            if cpus < len(os.sched_getaffinity(0)):
+            if self.cgroup.has_cpu_controller and cpus < len(os.sched_getaffinity(0)):
                 self._cpu_set_cgroup.set_cpu_quota(cpus)
         self._has_enclosing_cap = (
             setup.worker_count <= 1
@@ -163,9 +163,12 @@ class Supervisor:
         return self._cpu_set_cgroup if _shares_cpu_set(request) else self.cgroup
 
     def _get_cpu_quota(self, request: LaunchRequest) -> float | None:
-        """Without cgroups, only the number of compute threads limits one core or more."""
-        cpus = self.config.worker_cpus
-        return cpus if cpus < 1 or (self.cgroup and not _shares_cpu_set(request)) else None
+        """Without a cpu controller, only the number of compute threads limits one core or more."""
+        cpus, has_controller = (
+            self.config.worker_cpus,
+            self.cgroup and self.cgroup.has_cpu_controller,
+        )
+        return cpus if cpus < 1 or (has_controller and not _shares_cpu_set(request)) else None
 
     def _create_caps(self, request: LaunchRequest) -> Caps:
         cap_bytes = self.config.memory_cap_bytes
@@ -274,6 +277,9 @@ def run_supervisor(create_supervisor: Callable[[SupervisorSetup], Supervisor]) -
         reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)))
         if line := await reader.readline():
             setup = msgspec.json.decode(line, type=SupervisorSetup)
+            if setup.config.kind == "local":  # A launch command needs SIGTERM to cancel its job.
+                with contextlib.suppress(OSError):  # A sandbox may lack signal-driven I/O.
+                    kill_process_group_at_exit()
             await create_supervisor(setup).serve(reader, writer)
 
     raise_descriptor_limit()
