@@ -341,7 +341,10 @@ async def test_changed_ciphertext_closes_the_link():
     link = await a.connect(b)
     link.streams[0].connection.socket.send(bytes([23, 3, 3, 0, 40]) + bytes(40))
     await wait_until(lambda: b.closed)
-    assert "BAD_RECORD_MAC" in b.closed[0].close_reason and not b.messages
+    # OpenSSL 3.6 queues a general error after the cause, and Python names the last one.
+    reasons = ["BAD_RECORD_MAC", *["RECORD_LAYER_FAILURE"] * (ssl.OPENSSL_VERSION_INFO >= (3, 1))]
+    assert any(reason in b.closed[0].close_reason for reason in reasons)
+    assert not b.messages
 
 
 @run_on_loop
