@@ -28,6 +28,17 @@ async def main(runtime):
 
 run_process(main)
 """
+SIGNAL_BEFORE_LOOP_CLOSES = """
+import asyncio, signal
+from burstmesh.net.runtime import run_process
+
+async def main(_):
+    close = (loop := asyncio.get_running_loop()).close
+    loop.close = lambda: (signal.raise_signal(signal.SIGTERM), close())
+    return "program"
+
+print(run_process(main))
+"""
 
 
 def test_queues_keep_their_order_and_do_not_block_each_other():
@@ -84,3 +95,8 @@ def test_signal_during_the_shutdown_discards_the_result():
         "print(runtime.run_process(main))"
     )
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "None\n"
+
+
+def test_sigterm_before_the_event_loop_closes_cancels_an_upgrade():
+    command = [sys.executable, "-c", SIGNAL_BEFORE_LOOP_CLOSES]
+    assert subprocess.check_output(command, text=True) == "None\n"

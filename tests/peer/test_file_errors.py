@@ -13,7 +13,9 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.model.engines import get_layout
 from burstmesh.peer import process
+from burstmesh.peer.opened_peer import PeerOptions
 from burstmesh.storage.reads import RetryingReader
+from tests.support.member_histories import extract_histories
 from tests.support.runs import create_run
 
 
@@ -54,6 +56,28 @@ def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog):
     with pytest.raises(InputError, match="lock acquired"):
         process.run_peer(tmp_path, process.PeerOptions())
     assert "not starting until the disk accepts writes" in caplog.text
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_start_repeats_a_failed_read_of_its_configuration(tmp_path, monkeypatch, is_lasting):
+    directory, open_path = extract_histories(tmp_path)["grown"][0].directory, Path.open
+    names = {"run.toml", "peer.toml", "members.toml", "founders.toml", "key.pem", "certificate.pem"}
+    failed_names = set()
+
+    def open_failing_file(path, *arguments, **options):
+        if path.name in names and (is_lasting or path.name not in failed_names):
+            failed_names.add(path.name)
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_failing_file)
+    monkeypatch.setattr(process, "run_process", lambda main: "started")
+    if is_lasting:
+        with pytest.raises(InputError, match="toml: Input/output error"):
+            process.run_peer(directory, PeerOptions())
+    else:
+        assert process.run_peer(directory, PeerOptions()) == "started"
+        assert failed_names == names
 
 
 def test_disk_queue_retries_read_after_estale():

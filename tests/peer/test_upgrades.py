@@ -1,5 +1,9 @@
 """A peer executes its staged program only together with a majority that can execute theirs."""
 
+import os
+import select
+import subprocess
+import sys
 import time
 
 import pytest
@@ -13,6 +17,14 @@ from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
 from tests.peer.test_approvals import copy_directory, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
+
+EXIT_DURING_VERSION_CHECK = """
+import sys
+from burstmesh.peer.upgrade import start_version_check
+
+start_version_check(sys.argv[1])
+open(sys.argv[2]).close()
+"""
 
 
 def stage_upgrade(peer, step, script=NEW_INSTALLATION, **options):
@@ -180,3 +192,22 @@ def test_upgraded_member_that_has_withdrawn_does_not_count_before_its_restart(tm
             time.sleep(8 * ANNOUNCEMENT_S)
             assert list(map(get_running_version, peers)) == [get_version(), "99.0"]
     assert not load_upgrades(first.directory).applied
+
+
+def test_hung_version_check_ends_with_its_peer(tmp_path):
+    """The program blocks on the FIFO "input", and holds "output" open until it ends."""
+    input_path, output_path, started_path = paths = [
+        tmp_path / n for n in ("input", "output", "started")
+    ]
+    for path in paths:
+        os.mkfifo(path)
+    program = tmp_path / "program"
+    program.write_text(
+        f"#!/bin/sh\nexec <{input_path} 3>{output_path} 4>{started_path}\nread line\n"
+    )
+    program.chmod(0o755)
+    output = os.open(output_path, os.O_RDONLY | os.O_NONBLOCK)
+    with open(input_path, "r+b", buffering=0), open(output, "rb"):
+        command = [sys.executable, "-c", EXIT_DURING_VERSION_CHECK, program, started_path]
+        subprocess.run(command, check=True)
+        assert select.select([output], [], [], 30)[0]

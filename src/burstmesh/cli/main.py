@@ -1,22 +1,21 @@
-"""The `burstmesh` entry point. Each module in `commands` is the command of the same name."""
+"""The `burstmesh` entry point. Each module in `commands` is the command of the same name.
+
+Slow imports are inside functions, so that they follow the installation of the SIGINT handler.
+"""
 
 import errno
-import importlib.util
 import os
-import pkgutil
+import signal
 import sys
-from typing import Annotated
-
-import typer
-
-from burstmesh.cli import commands
-from burstmesh.errors import InputError, MiscomputationError
 
 _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
+_INTERRUPTED_STATUS = 130
 
 
 def print_version(is_requested: bool) -> None:
     if is_requested:
+        import typer
+
         from burstmesh.version import get_version
 
         print(f"burstmesh {get_version()}")
@@ -31,6 +30,18 @@ def _open_standard_descriptors() -> None:
 
 
 def main() -> None:
+    # In an import, KeyboardInterrupt prints a traceback, or becomes an extension's ImportError.
+    if (interrupt_handler := signal.getsignal(signal.SIGINT)) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, lambda *_: os._exit(_INTERRUPTED_STATUS))
+    import importlib.util
+    import pkgutil
+    from typing import Annotated
+
+    import typer
+
+    from burstmesh.cli import commands
+    from burstmesh.errors import InputError, MiscomputationError
+
     _open_standard_descriptors()
     # Importing NumPy otherwise starts one spinning thread for each core, and nothing uses them.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -58,9 +69,12 @@ def main() -> None:
         for name in requested_names or ([] if sys.argv[1:] == ["--version"] else names):
             app.add_typer(importlib.import_module(f"{commands.__name__}.{name}").app)
         try:
+            signal.signal(signal.SIGINT, interrupt_handler)
             app(prog_name="burstmesh")
         finally:
             _flush_output()
+    except KeyboardInterrupt:  # Typer handles it only once it has built the commands.
+        sys.exit(_INTERRUPTED_STATUS)
     except InputError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 import tomli_w
 
+from burstmesh.config.file_reads import retry_read
 from burstmesh.errors import InputError
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
@@ -16,7 +17,7 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 def read_toml(path: Path) -> dict[str, Any]:
     try:
-        text = path.read_text(encoding="utf-8-sig")
+        text = retry_read(lambda: path.read_text(encoding="utf-8-sig"))
         return tomllib.loads(text)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
@@ -44,7 +45,7 @@ def load_toml(path: Path, struct_type: type[StructT]) -> StructT:
 def load_optional_toml(path: Path, struct_type: type[StructT]) -> StructT | None:
     """Return None if `path` does not exist. Any other failure raises InputError."""
     try:
-        path.stat()
+        retry_read(path.stat)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
+from burstmesh.config.file_reads import retry_read
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.credential import Credential, format_token, get_fork_label, hash_certificate
@@ -61,7 +62,7 @@ def load_member_credential(directory: Path) -> Credential:
     certificate_path, key_path = directory / CERTIFICATE_FILE_NAME, directory / KEY_FILE_NAME
     certificate = load_certificate(certificate_path)
     try:
-        key = serialization.load_pem_private_key(key_path.read_bytes(), None)
+        key = serialization.load_pem_private_key(retry_read(key_path.read_bytes), None)
     except (OSError, ValueError, TypeError) as error:
         raise InputError(f"{key_path}: cannot load the private key: {error}") from None
     public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
@@ -73,7 +74,7 @@ def load_member_credential(directory: Path) -> Credential:
 def load_certificate(path: Path) -> str:
     """Return the first certificate in `path` in canonical PEM form."""
     try:
-        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        certificate = x509.load_pem_x509_certificate(retry_read(path.read_bytes))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except ValueError:

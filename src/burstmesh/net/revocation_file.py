@@ -9,6 +9,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from burstmesh.config.file_reads import retry_read
 from burstmesh.config.toml import load_optional_toml
 from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
@@ -165,7 +166,8 @@ def _encode_file(content: _RevocationFile) -> bytes:
 
 def _read_file(path: Path) -> _RevocationFile:
     try:
-        return msgspec.json.decode(path.read_text("utf-8-sig"), type=_RevocationFile)
+        text = retry_read(lambda: path.read_text("utf-8-sig"))
+        return msgspec.json.decode(text, type=_RevocationFile)
     except FileNotFoundError:
         return _RevocationFile()
     except OSError as error:

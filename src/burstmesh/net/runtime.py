@@ -134,20 +134,22 @@ def run_process(main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]]) 
     """
     raise_descriptor_limit()
     retain_freed_memory()
-    loop = uvloop.new_event_loop()
+    loop, late_signals = uvloop.new_event_loop(), list[int]()
     try:
-        return loop.run_until_complete(_supervise_main(main))
+        result = loop.run_until_complete(_supervise_main(main, late_signals))
     finally:
         if tasks := asyncio.all_tasks(loop):
             for task in tasks:
                 task.cancel()
             loop.run_until_complete(asyncio.wait(tasks, timeout=1.0))
         loop.close()
+    return None if late_signals else result
 
 
 async def _supervise_main(
-    main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]],
+    main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]], late_signals: list[int]
 ) -> ResultT | None:
+    """`late_signals` receives the signals from this function's end until the loop closes."""
     runtime = AsyncioRuntime()
     signalled = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -164,5 +166,7 @@ async def _supervise_main(
             main_task.exception()  # Marks it as retrieved: the fatal error is the cause.
         failure_task.result()
     result = main_task.result() if main_task.done() and not main_task.cancelled() else None
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda number, _: late_signals.append(number))
     await asyncio.sleep(0.001)  # The loop reads the signals that arrived while the runtime closed.
     return None if signalled.is_set() else result

@@ -36,20 +36,26 @@ ANNOUNCEMENT_S = 1.0
 """The interval of checks while an upgrade is due. The others learn of one before the next ends."""
 REPORT_LIFETIME_S = 15.0
 """A ready member still counts while it starts its new program, so that all change together."""
+_WATCHDOG_COMMAND = ("/bin/sh", "-c", "read line; kill -s KILL 0")
+"""Kills its process group at the end of its input. A parent-death signal would need a full fork."""
 
 logger = logging.getLogger(__name__)
 
 
 def get_program_version(program: str) -> str:
     try:
-        result = subprocess.run(
-            [program, "--version"],
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            errors="replace",
-            timeout=VERSION_TIMEOUT_S,
-        )
+        with subprocess.Popen(
+            _WATCHDOG_COMMAND, stdin=subprocess.PIPE, process_group=0
+        ) as watchdog:
+            result = subprocess.run(
+                [program, "--version"],
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                text=True,
+                errors="replace",
+                timeout=VERSION_TIMEOUT_S,
+                process_group=watchdog.pid,
+            )
     except (OSError, ValueError, subprocess.TimeoutExpired) as error:
         raise InputError(f"cannot run {program}: {error}") from None
     name, _, version = result.stdout.strip().partition(" ")
