@@ -5,9 +5,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from burstmesh.config.toml import format_toml
+from burstmesh.directory.upgrades import Upgrade, UpgradeFile
 from burstmesh.doctor.checks import check_peer
 from burstmesh.doctor.links import LinkProbe
+from burstmesh.version import get_version
+from tests.peer.test_earlier_lone_member import read_refusal, reboot_machine
 from tests.support.deployment import reserve_address
+from tests.support.member_histories import extract_histories
 from tests.support.running_peers import wait_for_status
 from tests.support.runs import CLI_COMMAND, append_text, run_cli, write_run
 
@@ -111,3 +116,34 @@ def test_closed_address_is_reported_although_its_lab_dials(deployment, monkeypat
     [finding] = [f for f in check_peer(deployment.directory / "a", 1, 1) if "link" in f.subject]
     assert finding.level == "warning"
     assert f"{addresses['b']} did not accept" in finding.text
+
+
+def test_closed_address_is_reported_beside_a_running_peer(deployment):
+    addresses = {name: reserve_address() for name in "ab"}
+    deployment.run_init(*(f"--peer={name}={address}" for name, address in addresses.items()))
+    path = deployment.directory / "b/peer.toml"
+    path.write_text(path.read_text().replace(addresses["b"], reserve_address()))
+    a, b = map(deployment.start_peer, "ab")
+    for peer in (a, b):
+        wait_for_status(peer, lambda status: status.reaches_majority)
+    [closed], [opened] = (
+        [f for f in check_peer(peer.directory, 1, None) if "link" in f.subject] for peer in (a, b)
+    )
+    assert closed.level == "warning" and f"{addresses['b']} did not accept" in closed.text
+    assert opened == ("ok", "link to a", "direct")
+    assert "refused a connection" not in a.read_output()
+
+
+def test_lone_directory_that_the_peer_refuses_is_an_error(tmp_path):
+    directory = extract_histories(tmp_path)["backup"][0].directory
+    assert "directory" not in list_errors(directory, 0.1)
+    reboot_machine(directory)
+    assert list_errors(directory, 0.1)["directory"] in read_refusal(directory)
+
+
+def test_replaced_version_is_an_error(deployment):
+    deployment.run_init("--peer=a")
+    upgrade = Upgrade(step=1, program="/new", old_version=get_version(), new_version="99.0")
+    path = deployment.directory / "a/upgrades.toml"
+    path.write_text(format_toml(UpgradeFile(applied=(upgrade,))))
+    assert "has already upgraded" in list_errors(path.parent, 0.1)["directory"]

@@ -11,13 +11,17 @@ from burstmesh.config.peer import LISTEN_ADVICE
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
+from burstmesh.directory.upgrades import load_upgrades
 from burstmesh.doctor.finding import Finding
 from burstmesh.doctor.links import PROBE_TIMEOUT_S, LinkProbe, check_running_links
 from burstmesh.doctor.machine import MachineChecks
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStartingError, fetch_status
+from burstmesh.peer.earlier_lone_member import check_lone_directory
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
+from burstmesh.peer.joining.founding import is_founding
+from burstmesh.version import get_version
 
 
 def check_peer(
@@ -32,12 +36,26 @@ def check_peer(
     yield from checks.run_checks()
     if not checks.config.listen and checks.config.launcher.kind != "local":
         yield Finding("error" if checks.config.needs_listen else "warning", "ports", LISTEN_ADVICE)
+    if not (is_running or is_founding(directory)):
+        yield from _check_start(directory)
     try:
         yield from check_running_links(checks, status) if status else _probe_links(checks, wait_s)
     except DirectoryInUseError as error:
         yield Finding("warning", "links", f"not checked: {error}; repeat this once it has started")
     except InputError as error:
         yield Finding("error", "links", str(error))
+
+
+def _check_start(directory: Path) -> Iterator[Finding]:
+    """Report the refusals of `peer` that depend on the directory's history."""
+    try:
+        load_upgrades(directory).check_version(get_version())
+        with lock_directory(directory):
+            check_lone_directory(directory)
+    except DirectoryInUseError:
+        pass  # The check of the links reports it.
+    except InputError as error:
+        yield Finding("error", "directory", str(error))
 
 
 def _probe_links(checks: MachineChecks, wait_s: float | None) -> list[Finding]:

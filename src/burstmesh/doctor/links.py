@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+import uvloop
+
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -22,6 +24,7 @@ from burstmesh.monitoring.status import PeerStatus
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.relay_client import DUPLICATE_RELAY_PREFIX
+from burstmesh.net.transport import Transport
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.runtime import Buffer, Identity, Link
@@ -54,10 +57,14 @@ _REMEDIES = (
 
 def check_running_links(checks: MachineChecks, status: PeerStatus) -> Iterator[Finding]:
     statuses = {member.name: member for member in status.members}
-    for member in checks.members:
-        if member == checks.own_member or not (item := statuses.get(member.name)):
-            continue
-        if item.is_reachable:
+    others = [m for m in checks.members if m != checks.own_member and m.name in statuses]
+    direct = [m for m in others if statuses[m.name].is_reachable and not statuses[m.name].relay]
+    closed_names = uvloop.run(_find_closed_addresses(checks, direct))
+    for member in others:
+        item = statuses[member.name]
+        if member.name in closed_names:
+            yield _describe_closed_address(member)
+        elif item.is_reachable:
             yield _describe_link(checks.own_member, member, item.relay)
         else:
             error = item.error or _describe_silence(member)
@@ -69,6 +76,19 @@ def check_running_links(checks: MachineChecks, status: PeerStatus) -> Iterator[F
         yield Finding(
             "error", "workers", "none is connected; start pilots, or see `burstmesh status`"
         )
+
+
+async def _find_closed_addresses(checks: MachineChecks, members: list[Member]) -> set[str]:
+    """Return the names of those that have an address, and do not answer there."""
+    with contextlib.closing(Transport(checks.credential)) as transport:
+        transport.set_members(checks.members)
+        probes = {
+            member.name: transport.probe_member(member.address, member.name, PROBE_TIMEOUT_S)
+            for member in members
+            if member.address
+        }
+        results = await asyncio.gather(*probes.values())
+    return {name for name, is_open in zip(probes, results, strict=True) if not is_open}
 
 
 class LinkProbe:
@@ -145,11 +165,7 @@ class LinkProbe:
             if member.name in self._routes:
                 relay_name = self._routes[member.name]
                 if member.name in self._untested_names and not relay_name:
-                    text = (
-                        f"direct, but only {member.name} can dial, since {member.address} did not "
-                        "accept a link; check its `listen` and both firewalls"
-                    )
-                    yield Finding("warning", f"link to {member.name}", text)
+                    yield _describe_closed_address(member)
                 else:
                     yield _describe_link(own_member, member, relay_name)
                 continue
@@ -168,6 +184,14 @@ class LinkProbe:
 
 def _describe_silence(member: Member) -> str:
     return f"{member.address}: {NO_ANSWER}" if member.address else "it has not dialled this lab"
+
+
+def _describe_closed_address(member: Member) -> Finding:
+    text = (
+        f"direct, but only {member.name} can dial, since {member.address} did not "
+        "accept a link; check its `listen` and both firewalls"
+    )
+    return Finding("warning", f"link to {member.name}", text)
 
 
 def _describe_link(own_member: Member, member: Member, relay_name: str | None) -> Finding:

@@ -259,6 +259,17 @@ class Transport:
                     connection = TlsConnection(opened, self._batch_bytes)
                     await connection.perform_handshake(context, notice + NOTICE_SUFFIX)
 
+    async def probe_member(self, address: str, name: str, timeout_s: float) -> bool:
+        """Return whether member `name` answers at `address`. Without a Hello, no link changes."""
+        with contextlib.suppress(OSError, ProtocolError):
+            async with asyncio.timeout(timeout_s):
+                with await self._open_socket(address) as opened:
+                    context = self._get_context("member", server_side=False)
+                    connection = TlsConnection(opened, self._batch_bytes)
+                    certificate = await connection.perform_handshake(context, "member")
+                    return self.get_member_name(certificate.der) == name
+        return False
+
     def get_byte_counts(self) -> tuple[int, int]:
         """Return the bytes sent and received on all links so far, without TLS overhead."""
         sent_bytes, received_bytes = self._closed_byte_counts
