@@ -151,6 +151,35 @@ def test_outvoted_lab_with_a_small_cap_follows_the_run(tmp_path):
     assert list_checksums(small.directory) == list_checksums(tmp_path / "reference")
 
 
+def test_outvoted_lab_at_the_smallest_cap_starts_after_a_larger_batch(tmp_path):
+    path = write_run(tmp_path, steps=4, model={"vocab_size": 4096}, batch={"sequences": 2})
+    run = load_run_config(path)
+    cap_mib = math.ceil(get_smallest_cap(run, create_engine(run)) / 2**20)
+    amendment = "[[amendments]]\nfrom_step = 3\nbatch.sequences = 256\n"
+    launcher = LauncherConfig(worker_memory=f"{cap_mib}MiB")
+    settings = MeshSettings(worker_counts=[1] * 3, launcher=launcher, until_step=1)
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(1)
+    *approvers, small = peers = [LocalPeer(peer.directory, [], []) for peer in mesh.peers]
+    for peer in approvers:
+        config_path = peer.directory / "peer.toml"
+        config_path.write_text(config_path.read_text().replace(f"{cap_mib}MiB", "1GiB"))
+        append_text(peer.directory / "run.toml", amendment)
+        run_cli("amend", peer.directory)
+    with run_peers(peers, until_step=3):
+        pass
+    for config_path in (path, small.directory / "run.toml"):
+        append_text(config_path, amendment)
+    run = load_run_config(path)
+    assert get_smallest_cap(run, create_engine(run)) > cap_mib << 20
+    for peer in approvers:
+        peer.command = [*peer.command, "--workers", "0"]
+    with run_peers(peers, until_step=4):
+        pass
+    run_reference(run, tmp_path / "reference", 1)
+    assert list_checksums(small.directory) == list_checksums(tmp_path / "reference")
+
+
 def test_fork_starts_with_a_later_length_that_exceeds_its_cap(tmp_path):
     path, fork = write_wide_run(tmp_path), tmp_path / "fork"
     options = {"peer_count": 1, "worker_count": 1, "keep_interval_steps": 1}

@@ -43,12 +43,6 @@ def test_a_larger_batch_is_refused_if_the_next_start_could_not_plan_it():
     check_amended_memory(amend_batch(run, 64), (), cap_bytes)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the smallest cap grows with the batch")
-def test_an_outvoted_lab_at_the_smallest_cap_can_plan_a_larger_batch():
-    run, engine = create_model("30m", "native")
-    plan_memory(amend_batch(run, 4096), engine, get_smallest_cap(run, engine))
-
-
 @pytest.mark.parametrize("engine_name", ["native", "torch"])
 @pytest.mark.parametrize("precision", ["mixed", "full"])
 @pytest.mark.parametrize("name", SHAPES)

@@ -4,6 +4,8 @@ import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
@@ -54,7 +56,14 @@ def list_accepted_amendments(directory: Path, run: RunConfig) -> Amendments:
 def plan_worker_memory(
     directory: Path, run: RunConfig, engine: Engine, launcher: LauncherConfig, worker_count: int
 ) -> MemoryPlan:
-    memory_plan = plan_memory(run, engine, launcher.memory_cap_bytes)
+    try:
+        memory_plan = plan_memory(run, engine, launcher.memory_cap_bytes)
+    except InputError:
+        accepted = replace(run, amendments=list_accepted_amendments(directory, run))
+        if run.get_max_shard_count() > accepted.get_max_shard_count():
+            raise
+        # A running peer also keeps its plan when the others commit a larger batch.
+        memory_plan = plan_memory(replace(run, amendments=()), engine, launcher.memory_cap_bytes)
     if any(amendment.model for amendment in run.amendments):
         known = list_accepted_amendments(directory, run)
         check_amended_memory(run, known, launcher.memory_cap_bytes)
