@@ -1,5 +1,6 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -9,10 +10,10 @@ from pathlib import Path
 import pytest
 
 from burstmesh.directory.memory_budget import get_command_memory_bytes, get_memory_limit_bytes
-from burstmesh.launch import cgroups, pilot
+from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
-from burstmesh.launch.host_plan import PILOT_BYTES
+from burstmesh.launch.memory_claims import MemoryClaim
 from tests.support.custom_models import requires_cgroups
 
 FILL_PAGE_CACHE = """
@@ -120,19 +121,34 @@ def test_pilots_and_commands_leave_what_other_processes_hold(
     write_files(tmp_path, {limit_name: 2 << 30, "memory.stat": statistics.format(3 << 28, 1 << 30)})
     monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {controller: tmp_path})
     monkeypatch.setattr("burstmesh.directory.memory_budget.read_resident_bytes", lambda _: 1 << 20)
-    assert pilot._read_available_bytes() == (512 << 20) - PILOT_BYTES
+    monkeypatch.setattr(memory_claims, "MACHINE_PATH", tmp_path / limit_name)
+    with contextlib.closing(MemoryClaim()) as claim:
+        assert claim.read_available_bytes() == 512 << 20
     assert get_command_memory_bytes() == 513 << 20
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="pilots that start together see none of each other's memory",
-)
-def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
-    write_files(tmp_path, {"memory.max": 2 << 30, "memory.stat": f"anon {2 * PILOT_BYTES}"})
-    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
-    assert pilot._read_available_bytes() + pilot._read_available_bytes() <= 2 << 30
+@pytest.mark.parametrize("is_cgroup", [False, True])
+def test_pilots_that_start_together_divide_their_limit(tmp_path, monkeypatch, is_cgroup):
+    write_files(tmp_path, {"memory.max": 1000, "memory.high": 1000, "memory.stat": "anon 100"})
+    directories = {"": tmp_path} if is_cgroup else {}
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: directories)
+    machine_path = tmp_path / ("absent" if is_cgroup else "memory.stat")
+    monkeypatch.setattr(memory_claims, "MACHINE_PATH", machine_path)
+    first, second, third = MemoryClaim(), MemoryClaim(), MemoryClaim()
+    free_bytes = first.read_available_bytes()
+    assert free_bytes == 900 or not is_cgroup
+    for claim, byte_count in ((first, 700), (first, 500), (second, 200)):
+        claim.set_claimed_bytes(byte_count)
+    available = [claim.read_available_bytes() for claim in (first, second, third)]
+    assert available == [free_bytes - 200, free_bytes - 500, free_bytes - 700]
+    write_files(tmp_path, {"memory.stat": "anon 600"})
+    with contextlib.closing(MemoryClaim()) as later:  # Used memory counts once.
+        assert later.read_available_bytes() == (300 if is_cgroup else free_bytes - 700)
+    first.close()
+    second.set_claimed_bytes(0)
+    assert third.read_available_bytes() == free_bytes
+    second.close()
+    third.close()
 
 
 @requires_cgroups

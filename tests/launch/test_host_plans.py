@@ -3,15 +3,19 @@
 import contextlib
 import os
 import signal
+import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from burstmesh.config.loader import load_run_config
+from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.model.engines import create_engine
 from burstmesh.testbed.worker_events import count_faults
 from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
+from tests.support.custom_models import requires_cgroups
 from tests.support.meshes import wait_until
 from tests.support.pilots import run_external_pool
 from tests.support.runs import write_run
@@ -64,6 +68,31 @@ def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, keeps_we
         counts = count_faults(pilot.read_events("exit"))
         assert (counts.out_of_memory, counts.errors) == (0, 0)
         assert not pool.get_status().suspect_hosts
+
+
+@requires_cgroups
+def test_a_pilot_yields_its_extra_processes_to_another_pilots_claim(tmp_path, monkeypatch):
+    path = write_run(tmp_path, steps=100_000, optimizer=DELAY)
+    job_cgroup = cgroups.get_own_cgroup().create_owned_child()
+    job_cgroup.set_memory_cap(limit_bytes := 4 << 30)
+    with contextlib.ExitStack() as cleanups:
+        cleanups.callback(job_cgroup.remove)
+        pool = cleanups.enter_context(run_external_pool(path))
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                subprocess, "Popen", partial(subprocess.Popen, preexec_fn=job_cgroup.enter)
+            )
+            patch.setattr(cgroups, "_find_own_directories", lambda: job_cgroup.directories)
+            patch.setattr(memory_claims, "MACHINE_PATH", path)
+            claim = cleanups.enter_context(contextlib.closing(memory_claims.MemoryClaim()))
+            pilot = pool.start_pilot("worker", "--workers", 2)
+        available_sizes = []
+        for claimed_bytes, aggregator_count in ((0, 2), (limit_bytes, 0), (0, 2)):
+            claim.set_claimed_bytes(claimed_bytes)
+            wait_until(lambda n=aggregator_count: len(pilot.list_ready_pids("aggregator")) == n)
+            pool.wait_for_steps(2)
+            available_sizes.append(claim.read_available_bytes())
+        assert available_sizes[2] == available_sizes[0] < available_sizes[1] < limit_bytes
 
 
 def test_a_pilot_runs_the_fastest_option_that_fits(tmp_path):

@@ -238,14 +238,20 @@ def read_enclosing_memory_limit(is_hard: bool = False) -> float:
 
 def read_free_memory_bytes() -> float:
     """Return what those limits leave beside their groups' memory that cannot be evicted."""
-    free_bytes = math.inf
+    return min((free_bytes for _, _, free_bytes in list_memory_limits()), default=math.inf)
+
+
+def list_memory_limits() -> list[tuple[Path, int, int]]:
+    """Return the directory, the limit and the free bytes for each of the enclosing limits."""
+    limits = []
     for path, limit_bytes in _read_memory_limits(is_hard=False):
         values: dict[str, str] = {}
         with contextlib.suppress(OSError, ValueError):  # A sandbox may lack the file.
             values = dict(map(str.split, (path / "memory.stat").read_text().splitlines()))
         keys = ("total_rss", "total_shmem") if "total_rss" in values else ("anon", "shmem")
-        free_bytes = min(free_bytes, limit_bytes - sum(int(values.get(key, 0)) for key in keys))
-    return free_bytes
+        used_bytes = sum(int(values.get(key, 0)) for key in keys)
+        limits.append((path, limit_bytes, limit_bytes - used_bytes))
+    return limits
 
 
 def _read_memory_limits(is_hard: bool) -> list[tuple[Path, int]]:

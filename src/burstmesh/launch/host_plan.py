@@ -31,6 +31,8 @@ class HostOption(msgspec.Struct, frozen=True):
 class HostPlan(msgspec.Struct, tag=True, frozen=True):
     options: tuple[HostOption, ...]
     """Those that are faster than one aggregator, fastest first."""
+    fallback: HostOption = HostOption((), 0, 0)
+    """The memory of a host that takes none of `options`."""
 
     def choose_roles(self, worker_count: int, available_bytes: float) -> tuple[str, ...]:
         fitting = (o for o in self.options if o.get_needed_bytes(worker_count) <= available_bytes)
@@ -64,7 +66,9 @@ def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan
 
     shapes = dict.fromkeys([(version_count, cache_count), (version_count, 0), (1, cache_count)])
     useful = ((v, c) for v, c in shapes if c or (v > 1 and plan.keeps_weights))
-    return HostPlan(tuple(create_option(*shape) for shape in useful))
+    worker_bytes = process_bytes - plan.keeps_weights * mapped_bytes
+    fallback = HostOption((), process_bytes, worker_bytes)
+    return HostPlan(tuple(create_option(*shape) for shape in useful), fallback)
 
 
 def _sum_budgets(plan: MemoryPlan) -> int:

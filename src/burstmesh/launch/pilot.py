@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import logging
 import math
-import os
 import secrets
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -13,10 +12,10 @@ from typing import cast
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
-from burstmesh.launch.cgroups import read_free_memory_bytes
 from burstmesh.launch.host_plan import PILOT_BYTES, HostPlan
 from burstmesh.launch.launcher import WorkerExit, build_worker_environment
 from burstmesh.launch.local_launcher import LocalLauncher, create_launcher
+from burstmesh.launch.memory_claims import MemoryClaim
 from burstmesh.launch.pilot_credential import PilotCredential
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotClient
 from burstmesh.launch.worker_health import HEALTHY_LIFETIME_S, SlotHealth
@@ -94,8 +93,7 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._has_cpu_set = config.worker_cpus >= 1
-        self._available_bytes = _read_available_bytes()
-        """From before this pilot's own processes use any."""
+        self._memory_claim = MemoryClaim()
         self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
         self._has_host_plan = asyncio.Event()
         self._planned_roles: tuple[str, ...] = ()
@@ -236,24 +234,44 @@ class Pilot:
         """Never returns. A lone worker stays alone, since it may have only one batch slot."""
         settings, worker_count = self._settings, self._settings.worker_count
         slots: defaultdict[str, list[asyncio.Task[WorkerExit]]] = defaultdict(list)
+        plan, previous_plan = await self._host_plans.get(), None
         async with asyncio.TaskGroup() as group:
             while True:
-                plan, had_caches = await self._host_plans.get(), self._has_caches()
+                had_caches, previous_roles = self._has_caches(), self._planned_roles
                 if settings.adds_aggregators and worker_count > 1:
                     self._planned_roles = self._choose_roles(plan)
+                self._claim_memory(plan)
                 self._has_host_plan.set()
                 counts = Counter(self._planned_roles)
                 counts[AGGREGATOR_ROLE] -= settings.has_aggregator
-                # The processes of a second version stay, since an open step may use them.
-                for role in filter(parse_cached_stripe, slots.keys() - counts.keys()):
-                    for slot in slots.pop(role):
-                        slot.cancel()
-                    self._terminate_role(role)
+                # The processes of a second version stay, since an open step may use them, unless
+                # another pilot needs their memory.
+                is_resized = plan == previous_plan and self._planned_roles != previous_roles
+                for role, tasks in slots.items():
+                    is_unused = parse_cached_stripe(role) and not counts[role]
+                    if (is_resized or is_unused) and len(tasks) > max(0, counts[role]):
+                        while len(tasks) > max(0, counts[role]):
+                            tasks.pop().cancel()
+                        self._terminate_role(role)
                 if had_caches != self._has_caches():
                     self._terminate_role(AGGREGATOR_ROLE)
+                    if is_resized:  # The workers' plans depend on the caches too.
+                        self._terminate_role("")
                 for role, count in counts.items():
                     while len(slots[role]) < count:
                         slots[role].append(group.create_task(self._run_slot(role)))
+                previous_plan = plan
+                with contextlib.suppress(TimeoutError):  # Other pilots' claims may have changed.
+                    async with asyncio.timeout(POLL_INTERVAL_S):
+                        plan = await self._host_plans.get()
+
+    def _claim_memory(self, plan: HostPlan) -> None:
+        """Without options, no pilot of this run could use less memory for another one."""
+        option = next((o for o in plan.options if o.roles == self._planned_roles), plan.fallback)
+        # Without an aggregator, one worker holds the weights in its place.
+        has_aggregator = bool(option.roles) or self._settings.has_aggregator
+        needed_bytes = option.get_needed_bytes(self._settings.worker_count - (not has_aggregator))
+        self._memory_claim.set_claimed_bytes(needed_bytes + PILOT_BYTES if plan.options else 0)
 
     def _terminate_role(self, role: str) -> None:
         for worker_id in [key for key, own in self._roles.items() if own == role]:
@@ -263,7 +281,8 @@ class Pilot:
         worker_count = self._settings.worker_count
         if not self._has_cpu_set:  # The peer divides only a CPU set's aggregators among steps.
             plan = HostPlan(tuple(o for o in plan.options if o.roles.count(AGGREGATOR_ROLE) == 1))
-        roles = plan.choose_roles(worker_count, self._available_bytes)
+        available_bytes = self._memory_claim.read_available_bytes() - PILOT_BYTES
+        roles = plan.choose_roles(worker_count, available_bytes)
         if plan.options and roles != (best := plan.options[0]).roles:
             needed_mib = math.ceil((best.get_needed_bytes(worker_count) + PILOT_BYTES) / 2**20)
             self._warn_once(
@@ -352,14 +371,9 @@ class Pilot:
                 await asyncio.wait(list(self._exits.values()), timeout=HAND_OFF_TIMEOUT_S)
         finally:
             self._launcher.close()
+            self._memory_claim.close()
 
     def _warn_once(self, subject: str, message: str) -> None:
         if message != self._last_warnings.get(subject):
             self._last_warnings[subject] = message
             logger.warning("%s", message)
-
-
-def _read_available_bytes() -> float:
-    """Return the memory that this pilot's workers and aggregators can have together."""
-    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(read_free_memory_bytes(), physical_bytes) - PILOT_BYTES

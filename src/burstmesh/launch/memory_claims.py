@@ -1,0 +1,95 @@
+"""Lets the pilots within one memory limit see what the others have planned, but not yet used.
+
+A claim of N bytes is a shared lock on N bytes, at a random offset, of a file that represents the
+limit. It needs no write permission, is visible across namespaces, and ends with its process.
+"""
+
+import contextlib
+import fcntl
+import os
+import secrets
+import struct
+from pathlib import Path
+from typing import NamedTuple
+
+from burstmesh.launch.cgroups import list_memory_limits
+
+MACHINE_PATH = Path("/proc/meminfo")
+_MAX_CLAIM_BYTES = 1 << 42
+_LOCK_SPACE_BYTES = 1 << 62
+_F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # From Linux's fcntl.h. Some Python builds lack them.
+_FLOCK = struct.Struct("hhqqi4x")
+
+
+class _Limit(NamedTuple):
+    descriptor: int | None
+    limit_bytes: int
+    initial_free_bytes: int
+    initial_claimed_bytes: int
+
+
+class MemoryClaim:
+    """Create it before this pilot's own processes use any memory."""
+
+    def __init__(self) -> None:
+        self._offset = _MAX_CLAIM_BYTES * secrets.randbelow(_LOCK_SPACE_BYTES // _MAX_CLAIM_BYTES)
+        self._limits: list[_Limit] = []
+        physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        limits = [limit for limit in list_memory_limits() if limit[1] < physical_bytes]
+        descriptors: dict[Path, int] = {}  # A group can have two limits.
+        limits.append((MACHINE_PATH, physical_bytes, physical_bytes))
+        for path, limit_bytes, free_bytes in limits:
+            with contextlib.suppress(OSError):
+                descriptors[path] = descriptors.get(path) or os.open(path, os.O_RDONLY)
+            descriptor = descriptors.get(path)
+            self._limits.append(
+                _Limit(descriptor, limit_bytes, free_bytes, _sum_claims(descriptor))
+            )
+        self._descriptors = list(descriptors.values())
+
+    def read_available_bytes(self) -> int:
+        """Return what the limits leave beside the other claims and the usage at the start.
+
+        That usage may include the claims that existed then, so they are not subtracted from it.
+        """
+        available = []
+        for limit in self._limits:
+            claimed_bytes = _sum_claims(limit.descriptor)
+            added_bytes = max(0, claimed_bytes - limit.initial_claimed_bytes)
+            available += [limit.limit_bytes - claimed_bytes, limit.initial_free_bytes - added_bytes]
+        return min(available)
+
+    def set_claimed_bytes(self, byte_count: int) -> None:
+        byte_count = min(byte_count, _MAX_CLAIM_BYTES)
+        for descriptor in self._descriptors:
+            with contextlib.suppress(OSError):  # A sandbox may lack these locks.
+                if byte_count:
+                    _call_lock(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, self._offset, byte_count)
+                _call_lock(descriptor, _F_OFD_SETLK, fcntl.F_UNLCK, self._offset + byte_count, 0)
+
+    def close(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.pop())
+
+
+def _sum_claims(descriptor: int | None) -> int:
+    """Return the bytes that other open files have locked. A query yields one lock of its range."""
+    total_bytes, ranges = 0, [(0, _LOCK_SPACE_BYTES)]
+    with contextlib.suppress(OSError):
+        while descriptor is not None and ranges:
+            start, stop = ranges.pop()
+            if start < stop:
+                lock = _call_lock(descriptor, _F_OFD_GETLK, fcntl.F_WRLCK, start, stop - start)
+                lock_type, _, offset, length, _ = lock
+                if lock_type != fcntl.F_UNLCK and length:
+                    total_bytes += length
+                    ranges += [(start, offset), (offset + length, stop)]
+    return total_bytes
+
+
+def _call_lock(
+    descriptor: int, command: int, lock_type: int, offset: int, length: int
+) -> tuple[int, ...]:
+    """A `length` of 0 extends to the end of the file's offsets."""
+    request = _FLOCK.pack(lock_type, os.SEEK_SET, offset, length, 0)
+    return _FLOCK.unpack(fcntl.fcntl(descriptor, command, request))
