@@ -1,10 +1,9 @@
 """Open bugs of exports and custom models. docs/known-issues.md has a row for each."""
 
+import ctypes
 import json
 
-import numpy as np
 import pytest
-import torch
 import transformers
 from tokenizers import processors
 from torch import nn
@@ -23,18 +22,22 @@ from tests.support.runs import create_run
 SCRATCH_BYTES = 32 << 20
 
 
-class NumpyBlock(nn.Module):
+class NativeBlock(nn.Module):
     def forward(self, hidden):
-        return hidden * torch.tensor(np.ones(SCRATCH_BYTES, np.uint8).max(), dtype=hidden.dtype)
+        libc = ctypes.CDLL(None)
+        libc.malloc.restype = ctypes.c_void_p
+        ctypes.memset(address := libc.malloc(SCRATCH_BYTES), 1, SCRATCH_BYTES)
+        libc.free(ctypes.c_void_p(address))
+        return hidden.tanh()
 
 
-def create_numpy_stages(model):
-    return [nn.Embedding(model.vocab_size, 8), NumpyBlock(), nn.Linear(8, model.vocab_size)]
+def create_native_stages(model):
+    return [nn.Embedding(model.vocab_size, 8), NativeBlock(), nn.Linear(8, model.vocab_size)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only PyTorch's allocator is counted")
-def test_memory_plan_includes_a_custom_stages_numpy_arrays(tmp_path):
-    model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_numpy_stages"}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no tracer sees a library's malloc")
+def test_memory_plan_includes_a_custom_stages_native_allocations(tmp_path):
+    model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_native_stages"}
     memory = create_engine(create_run(tmp_path, model=model)).stages[1].memory
     assert memory.unplanned_bytes >= SCRATCH_BYTES
 

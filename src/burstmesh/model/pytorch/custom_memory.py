@@ -2,9 +2,10 @@
 
 import functools
 import itertools
+import tracemalloc
 import warnings
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from contextvars import copy_context
 
 import torch
@@ -18,6 +19,8 @@ from burstmesh.model.pytorch.factory_modules import seed_generators
 
 _FRAGMENTATION_FACTOR = 1.5
 """Freed tensors leave gaps in the heap. journal/custom-model-caps.md has the measurements."""
+_TRACED_UNIT_BYTES = 8 << 20
+"""PyTorch's Python objects take up to 2 MiB and vary, which must not change the smallest cap."""
 
 
 def measure_stage_bytes(run: RunConfig, model: CustomModel) -> list[int]:
@@ -28,7 +31,7 @@ def measure_stage_bytes(run: RunConfig, model: CustomModel) -> list[int]:
         # A worker's function sample runs without autocast. Zeros are in every stage's domain.
         variants: set[tuple[Precision, int]] = {("full", 1), (run.precision, 1), (run.precision, 0)}
         peak_bytes = max(_measure_peak_bytes(run, model, index, *variant) for variant in variants)
-        return int(_FRAGMENTATION_FACTOR * peak_bytes)
+        return int(_FRAGMENTATION_FACTOR * (peak_bytes + _measure_traced_bytes(run, model, index)))
 
     # A thread has at most one profiler, and a caller of the Python API may use its own.
     with ThreadPoolExecutor(1) as executor:
@@ -53,3 +56,21 @@ def _measure_peak_bytes(
             call_stage()
         events = itertools.chain(*torch.autograd._disable_profiler_legacy())  # type: ignore[attr-defined]
     return max(itertools.accumulate(event.cpu_memory_usage() for event in events), default=0)
+
+
+def _measure_traced_bytes(run: RunConfig, model: CustomModel, index: int) -> int:
+    """Return the peak of NumPy's arrays and Python's objects in a call that is not the first.
+
+    Unlike the resident size, that does not depend on which freed pages the heap can reuse.
+    """
+    with seed_generators(index), use_eager_backend(run), ExitStack() as tracing:
+        call_stage = draw_stage_call(run, model, index, model.input_shapes[index], run.precision)
+        if not tracemalloc.is_tracing():
+            tracemalloc.start()
+            tracing.callback(tracemalloc.stop)
+        tracemalloc.reset_peak()
+        initial_bytes, _ = tracemalloc.get_traced_memory()
+        with suppress(Exception):
+            call_stage()
+        peak_bytes = tracemalloc.get_traced_memory()[1] - initial_bytes
+    return peak_bytes - peak_bytes % _TRACED_UNIT_BYTES
