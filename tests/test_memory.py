@@ -24,6 +24,8 @@ from burstmesh.memory import (
     retain_buffer,
 )
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
+from tests.support import links
 from tests.support.meshes import wait_until
 from tests.support.spill_faults import SpillDisk
 
@@ -197,18 +199,30 @@ def test_an_event_loop_does_not_wait_for_a_full_disk(tmp_path, full_budget, monk
     assert [full_budget.take_disk_refusal() for _ in range(2)] == [True, False]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="links cannot pause while the disk refuses spill files",
-)
-def test_received_frames_stay_within_the_budget_on_a_full_disk(tmp_path, full_budget, monkeypatch):
-    async def receive_frames():
-        return [allocate_buffer(MIB) for _ in range(64)]
-
-    SpillDisk(monkeypatch).full_directories.add(tmp_path)
-    frames = asyncio.run(receive_frames())
-    assert sum(str(tmp_path) not in get_mapped_path(frame) for frame in frames) <= 16
+@pytest.mark.parametrize("is_worker", [False, True])
+@run_on_loop
+async def test_received_frames_stay_within_the_budget_on_a_full_disk(
+    tmp_path, full_budget, monkeypatch, is_worker
+):
+    receiver = Node(CREDENTIALS["a"])
+    sender = create_worker("a") if is_worker else Node(CREDENTIALS["b"])
+    link = await sender.connect(receiver, bulk_stream_count=0 if is_worker else 4)
+    (disk := SpillDisk(monkeypatch)).full_directories.add(tmp_path)
+    payloads = [bytes([index]) * MIB for index in range(64)]
+    for index, payload in enumerate(payloads):
+        link.send(Note(index), payload)
+    for _ in range(3):
+        await links.wait_until(full_budget.take_disk_refusal)
+    if not is_worker:
+        link.send(Note(-1))
+        await links.wait_until(lambda: any(item[-2].index == -1 for item in receiver.messages))
+    disk.full_directories.clear()
+    await links.wait_until(lambda: len(receiver.messages) == 64 + (not is_worker))
+    frames = {item[-2].index: item[-1] for item in receiver.messages if item[-1]}
+    assert [bytes(frames[index]) for index in range(64)] == payloads
+    assert sum(str(tmp_path) not in get_mapped_path(frame) for frame in frames.values()) == 1
+    sender.transport.close()
+    receiver.transport.close()
 
 
 @pytest.mark.parametrize("allocate", [allocate_state_array, allocate_buffer])

@@ -129,6 +129,8 @@ class MemoryBudget:
         self._used_bytes, self._measured_at = 0, -math.inf
         self._refused_at: float | None = None
         """When a full disk first refused a spill file, since the last `take_disk_refusal`."""
+        self._has_overflowed = False
+        """An event loop has used memory in place of a refused spill file."""
         self._logged_messages: set[str] = set()
         self._closed = threading.Event()
         self._reclaimer = threading.Thread(target=self._reclaim_pages, name="spill", daemon=True)
@@ -181,6 +183,16 @@ class MemoryBudget:
         """Return whether a full disk has refused a spill file since the last call."""
         refused_at, self._refused_at = self._refused_at, None
         return refused_at is not None
+
+    def is_receiving_paused(self) -> bool:
+        """Return whether the disk still refuses spill files after an event loop's overflow."""
+        if self._has_overflowed and not self.reserve_bytes(0):
+            try:
+                self._allocate_in_slab(MIN_SPILLED_BYTES)
+            except SpillError as error:
+                return not self._record_refusal(error)
+        self._has_overflowed = False
+        return False
 
     def check_spill_files(self) -> None:
         """Raise SpillError if a write has failed since the last call. Any file may lack pages."""
@@ -251,15 +263,22 @@ class MemoryBudget:
                     if not self._spilled and self.reserve_bytes(byte_count, self._window_bytes):
                         return None
                     raise
-                refused_at = now = time.monotonic()
-                if error_number in (errno.ENOSPC, errno.EDQUOT):
-                    refused_at = self._refused_at = self._refused_at or now
-                if _is_event_thread() or now - refused_at > REMOVAL_TIMEOUT_S:
+                if self._record_refusal(error):
                     self._log_once(f"exceeding the memory budget: {error}")
                     return None
                 self._log_once(f"waiting for the disk: {error}")
+                if _is_event_thread():
+                    self._has_overflowed = True
+                    return None
                 if self._closed.wait(RETRY_DELAY_S):
                     raise
+
+    def _record_refusal(self, error: SpillError) -> bool:
+        """Return whether the disk has been full for REMOVAL_TIMEOUT_S without a removal."""
+        refused_at = now = time.monotonic()
+        if getattr(error.__cause__, "errno", None) in (errno.ENOSPC, errno.EDQUOT):
+            refused_at = self._refused_at = self._refused_at or now
+        return now - refused_at > REMOVAL_TIMEOUT_S
 
     def _allocate_in_slab(self, byte_count: int) -> Bytes:
         size = byte_count + -byte_count % mmap.PAGESIZE
@@ -354,6 +373,11 @@ class MemoryBudget:
 def has_spill_files() -> bool:
     """Return whether touching a buffer may wait for the disk, which must not hold the GIL."""
     return bool(_budgets) and _budgets[-1].has_spill_files()
+
+
+def is_receiving_paused() -> bool:
+    """Return whether links must read no bulk data, since event loops cannot wait for a disk."""
+    return bool(_budgets) and _budgets[-1].is_receiving_paused()
 
 
 def check_spill_files() -> None:

@@ -134,6 +134,9 @@ class SocketLink:
         for stream in self._payload_streams:
             stream.writer.queues.append(self._payloads)
         for stream in self.streams.values():
+            # A worker's messages can announce sums in shared memory.
+            is_bulk = stream in self._payload_streams or self.remote.role == "worker"
+            stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
             stream.reader.start_reading()
         self._timer.cancel()
         self._timer = self.loop.call_later(

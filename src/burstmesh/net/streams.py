@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
 from burstmesh.errors import ProtocolError
+from burstmesh.memory import RETRY_DELAY_S, is_receiving_paused
 from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import RECORD_BYTES, Connection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
@@ -89,6 +90,8 @@ class _Direction:
 class FrameReader(_Direction):
     def __init__(self, link: StreamOwner, connection: Connection, parser: FrameParser) -> None:
         super().__init__(link, connection)
+        self.carries_bulk_data = False
+        """If so, it pauses while neither the memory budget nor the disk has room."""
         self._parser = parser
         self._is_reading = False
         self._scheduled_read: asyncio.Handle | None = None
@@ -113,6 +116,10 @@ class FrameReader(_Direction):
         while self._is_reading:
             if budget <= 0:
                 self._schedule_read()
+                return
+            if self.carries_bulk_data and is_receiving_paused():
+                self.stop_reading()
+                self._scheduled_read = self.loop.call_later(RETRY_DELAY_S, self._end_pause)
                 return
             try:
                 if not (count := self._connection.receive_into(parser.get_buffer())):
@@ -140,6 +147,10 @@ class FrameReader(_Direction):
     def _resume_reading(self) -> None:
         if self._link.is_open:
             self.call_on_loop(self.start_reading)
+
+    def _end_pause(self) -> None:
+        self._scheduled_read = None
+        self.start_reading()
 
     def _schedule_read(self) -> None:
         """Data that the connection has buffered does not make the socket readable."""
