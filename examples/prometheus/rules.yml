@@ -26,6 +26,15 @@ groups:
         annotations:
           summary: The peer does not answer, so the other alerts cannot fire for it.
 
+      - alert: BurstmeshPeerNotStarted
+        # A starting peer reports only burstmesh_healthy. Allow for the restore of a large model.
+        expr: burstmesh_healthy == 0 unless burstmesh_step
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: The peer has not finished its start. Its log names any wait for its disk.
+
       - alert: BurstmeshPoolEmpty
         # The other labs take over the shards, so the mesh does not stall. A lab that runs no
         # workers on purpose removes this rule.

@@ -20,6 +20,8 @@ tests:
       - { series: 'burstmesh_workers{instance="finished", state="idle"}', values: 0x30 }
       - { series: 'burstmesh_workers{instance="stalled", state="idle"}', values: 2x30 }
       - { series: 'burstmesh_workers{instance="stalled", state="slow"}', values: 0x30 }
+      - { series: 'burstmesh_healthy{instance="starting"}', values: 1x10 0x20 }
+      - { series: 'burstmesh_healthy{instance="stalled"}', values: 0x30 }
       - { series: 'up{job="burstmesh", instance="down"}', values: 1x10 0x20 }
       - { series: 'burstmesh_loss{instance="spike"}', values: 3x20 4x10 }
       - { series: 'burstmesh_loss{instance="falling"}', values: 9-0.2x30 }
@@ -38,5 +40,6 @@ tests:
           - { labels: '{alertname="BurstmeshStalled", instance="restarting"}', value: 1 }
           - { labels: '{alertname="BurstmeshPoolEmpty", instance="empty"}', value: 1 }
           - { labels: '{alertname="BurstmeshPeerDown", instance="down"}', value: 1 }
+          - { labels: '{alertname="BurstmeshPeerNotStarted", instance="starting"}', value: 1 }
           - { labels: '{alertname="BurstmeshLossSpike", instance="spike"}', value: 1 }
           - { labels: '{alertname="BurstmeshMajorityAtRisk", instance="three"}', value: 1 }

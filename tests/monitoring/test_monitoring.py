@@ -70,7 +70,7 @@ def test_all_outputs_agree_with_the_log(mesh: LocalMesh) -> None:
     assert samples["burstmesh_member_up", "peer-1"] == 1
     assert samples["burstmesh_sent_bytes_total",] > 0
     rule_metrics = set(re.findall(r"burstmesh_\w+", RULES_PATH.read_text()))
-    assert len(rule_metrics) == 6 and rule_metrics <= {key[0] for key in samples}
+    assert len(rule_metrics) == 7 and rule_metrics <= {key[0] for key in samples}
     wait_until(lambda: "burstmesh_link_round_trip_seconds{" in fetch_url(url, "/metrics")[1])
     served_metrics = set(re.findall(r"(?m)^burstmesh_\w+", fetch_url(url, "/metrics")[1]))
     panel_metrics = set(re.findall(r"burstmesh_\w+", GRAFANA_PATH.read_text()))

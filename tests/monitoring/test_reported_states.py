@@ -4,6 +4,8 @@ import json
 import os
 import signal
 import subprocess
+import time
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -11,7 +13,7 @@ from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedReport
 from burstmesh.monitoring.link_meter import get_link_capacities
 from burstmesh.monitoring.metrics_server import serve_metrics
-from burstmesh.monitoring.monitor import MIN_STALL_S
+from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
 from burstmesh.monitoring.status import fetch_status
 from burstmesh.monitoring.step_metrics import compute_typical_step_s
 from tests.monitoring.test_monitoring import fetch_url
@@ -137,3 +139,27 @@ def test_committed_approval_is_not_listed_as_lapsed(tmp_path):
     with run_peers(peers, until_step=6):
         listing = run_cli("amend", third.directory, "--list").stdout
     assert "steps = 200" in listing and "lapsed" not in listing
+
+
+def test_restarted_peer_reports_no_end_that_a_majority_has_not_confirmed(tmp_path):
+    first, *others = peers = create_peers(tmp_path, [1, 0, 0], steps=2)
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: fetch_status(first.directory).role != "recovering")
+    with run_peers([first], until_step=2):
+        wait_until(lambda: (s := first.get_status()) and s.seconds_since_commit > 2 * MIN_STALL_S)
+        assert fetch_status(first.directory).describe_state() == ("stalled: no majority", "error")
+        with run_peers(others, until_step=2):
+            wait_until(lambda: fetch_status(first.directory).state == "finished")
+        assert fetch_status(first.directory).state == "finished"
+
+
+@pytest.mark.parametrize("cause", [None, "disk", "corpus", "fork"])
+def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
+    monitor = MagicMock(divergence=None, _step_duration_s=0.0, _committed_at=time.monotonic() - 60)
+    monitor._is_paused.return_value = monitor._is_blocked.return_value = False
+    monitor._compute_typical_step_s.return_value = None
+    node = monitor._node
+    node.is_finished, node.get_peers.return_value = False, {"a": MagicMock()}
+    node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
+    node.amendments.is_fork_undecided = cause == "fork"
+    assert Monitor._get_state(monitor) == ("stalled" if cause else "training")

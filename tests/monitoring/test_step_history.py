@@ -53,3 +53,24 @@ def test_missed_steps_have_the_logged_loss_or_a_gap(tmp_path):
     assert curves.held_out_loss == Curve([4], [8])
     records.update(dict.fromkeys((2, 3), records[4]))
     assert history.get_curves(5).loss.values == [0.1, 9, 9, 9, 0.5]
+
+
+@pytest.mark.parametrize("first_new_step", [4, 9])
+def test_steps_that_a_restore_has_discarded_are_not_plotted(tmp_path, first_new_step):
+    """The log has other steps from 4 on. The peer has fetched those before `first_new_step`."""
+    losses = [step / 10 + (step >= 4) for step in range(10)]
+    append_text(tmp_path, "".join(map(format_line, range(1, 9))))
+    history, read_steps = StepHistory(tmp_path), []
+
+    def read_record(step):
+        read_steps.append(step)
+        return SimpleNamespace(loss=losses[step], held_out_loss=None)
+
+    history.read_record = read_record
+    assert history.get_curves(3).loss.values == losses[1:4] and read_steps == [3]
+    for step in range(first_new_step, 10):
+        fields = {"loss": losses[step], "duration_s": 1, "is_timed": step > first_new_step}
+        append_text(tmp_path, format_line(step, **fields))
+    curves = history.get_curves(9)
+    assert curves.loss.values == losses[1:]
+    assert curves.tokens_per_second.values.count(30) == 3

@@ -141,7 +141,8 @@ def test_used_expired_replaced_and_altered_tokens_are_refused(deployment, monkey
     run_cli("members", "withdraw", a.directory)
     a.start()
     check_refusal(deployment, token, "has been used with another key")
-    assert "members add PEER_DIR c" in join_lab(deployment, token, "c").stdout
+    output = join_lab(deployment, token, "c").stdout
+    assert "members add PEER_DIR c" in output and "--approve DIGEST`" in output
     assert load_member_approval(a.directory).is_withdrawn
     assert not list((deployment.directory / "c").glob(".*"))
 

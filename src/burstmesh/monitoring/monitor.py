@@ -226,7 +226,9 @@ class Monitor:
         if self._is_paused():
             return "paused"
         is_recovered = node.consensus.state.is_recovered
-        may_be_extended = node.amendments.is_extension_approved or not is_recovered
+        # The others may have extended the run while this peer was down.
+        was_present = is_recovered and self._latest_step is not None
+        may_be_extended = node.amendments.is_extension_approved or not was_present
         if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
             return "finished"
         waited_s = time.monotonic() - self._committed_at
@@ -234,7 +236,9 @@ class Monitor:
         if self._is_blocked() or not has_workers:
             return "stalled" if waited_s > MIN_STALL_S else "training"
         if not (step_s := max(self._compute_typical_step_s() or 0.0, self._step_duration_s)):
-            return "training"  # The first step can take any time.
+            has_error = node.disk.error or node.contribution.corpus_error
+            if not (has_error or node.amendments.is_fork_undecided):
+                return "training"  # The first step can take any time.
         return "stalled" if waited_s > compute_stall_timeout_s(step_s) else "training"
 
     def _compute_typical_step_s(self) -> float | None:

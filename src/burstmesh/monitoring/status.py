@@ -201,7 +201,8 @@ def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStat
     """Return the status of the peer in `peer_directory`. Raise InputError if none answers."""
     if is_socket_held(peer_directory / STARTING_SOCKET_NAME):
         raise PeerStartingError(
-            f"the peer in {peer_directory} is starting: it opens its corpus and restores its state"
+            f"the peer in {peer_directory} is starting: it opens its corpus, restores its state, "
+            "or waits for its disk, which its log would name"
         )
     with (
         connect_socket(peer_directory / SOCKET_NAME, timeout_s) as connection,

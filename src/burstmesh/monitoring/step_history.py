@@ -56,6 +56,8 @@ class StepHistory:
         self._lock = threading.Lock()
         self._offset = 0
         self._rows = array("d")
+        self._new_rows = array("d")
+        """The lines that have not been compared with the log."""
         self._log_rows = array("d")
         self._last_read_step = 0
 
@@ -64,6 +66,7 @@ class StepHistory:
         with self._lock:
             with contextlib.suppress(OSError):  # The file is diagnostic, and may be absent.
                 self._read_new_lines()
+            self._check_new_rows(last_step)
             self._read_missed_steps(last_step)
             rows = self._get_rows()
         rows = rows[np.unique(rows[:, 0], return_index=True)[1]]
@@ -77,6 +80,25 @@ class StepHistory:
 
     def _get_rows(self) -> NDArray[np.float64]:
         return np.concatenate([self._rows, self._log_rows]).reshape(-1, _COLUMN_COUNT)
+
+    def _check_new_rows(self, last_step: int) -> None:
+        """Drop the lines up to `last_step` whose steps a restore of the log has discarded.
+
+        A timed step directly follows the previous one in its process, and so confirms that line.
+        """
+        rows = np.array(self._new_rows).reshape(-1, _COLUMN_COUNT)
+        is_due = rows[:, 0] <= last_step
+        self._new_rows, rows = array("d", rows[~is_due].tobytes()), rows[is_due]
+        is_followed = (np.diff(rows[:, 0]) == 1) & ~np.isnan(rows[1:, 3])
+        is_kept = np.ones(len(rows), bool)
+        for index in reversed(np.flatnonzero(np.append(~is_followed, len(rows) > 0)).tolist()):
+            while index >= 0 and is_kept[index] and not self._is_logged(*rows[index, :2]):
+                is_kept[index], index = False, index - 1
+        self._rows.frombytes(rows[is_kept].tobytes())
+
+    def _is_logged(self, step: float, loss: float) -> bool:
+        record = self.read_record(int(step))
+        return not record or math.isclose(record.loss, loss, rel_tol=1e-6)
 
     def _read_missed_steps(self, last_step: int) -> None:
         """A record that the log lacks is tried again in turn, since a repair may fetch it."""
@@ -104,7 +126,8 @@ class StepHistory:
                     continue
                 held_out_loss = math.nan if line.held_out_loss is None else line.held_out_loss
                 tokens = line.tokens if line.is_timed and line.duration_s > 0 else math.nan
-                self._rows.extend((line.step, line.loss, held_out_loss, tokens, line.duration_s))
+                row = (line.step, line.loss, held_out_loss, tokens, line.duration_s)
+                self._new_rows.extend(row)
 
 
 def _reduce_ratio(

@@ -191,14 +191,15 @@ def _describe_admission(peer_directory: Path, member: Member) -> str:
         return f"{member.name} is a member."
     new_members, approval = _add_member(members, member), load_member_approval(peer_directory)
     inviter_name = load_own_member(peer_directory).name
-    first_step = f"{inviter_name} has approved."
+    first_step, digest = f"{inviter_name} has approved.", get_members_digest(new_members)
     if not (approval and approval.is_outstanding(step) and approval.members == new_members):
         first_step = (
             f"One change commits at a time, so when no other is pending, {inviter_name} first runs "
-            f"`burstmesh members add PEER_DIR {member.name}`."
+            f"`burstmesh members add PEER_DIR {member.name}`, which prints DIGEST."
         )
+        digest = "DIGEST"  # It covers the members after the pending change.
     return (
         f"{member.name} trains once {get_majority(len(members))} of the {len(members)} members "
         f"have approved it. {first_step} Start this peer, and then ask the others to run "
-        f"`burstmesh amend PEER_DIR --approve {get_members_digest(new_members)}`."
+        f"`burstmesh amend PEER_DIR --approve {digest}`."
     )
