@@ -13,7 +13,8 @@ creating a group, so an enclosing limit within the cap is accepted for one worke
 |---|---|
 | The default profiler | 6,291,977 bytes for a `cond` whose branch has three tensors of 2 MiB. It prints two lines to standard error for each use |
 | The legacy profiler | Chosen: silent, and local to its thread. It is deprecated, so a later PyTorch may force the default one |
-| Peak resident memory | Not built: it would also count NumPy, but it varies, so the cap that one start advises could be refused by the next |
+| Peak resident memory | It would count every library, but [it varies](bugs/plan-omits-memory-outside-pytorch.md), so the cap that one start advises could be refused by the next |
+| `tracemalloc` | Added, for NumPy and Python |
 
 With 2 layers of width 768 and 512 positions, three steps at the smallest accepted cap, one run each:
 

@@ -188,6 +188,18 @@ def test_a_job_stops_waiting_if_no_removal_of_files_starts(tmp_path, full_budget
     assert str(tmp_path) not in get_mapped_path(allocate_buffer(MIB))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiting job may block the removal")
+def test_jobs_stay_within_the_budget_if_no_removal_starts(tmp_path, full_budget, monkeypatch):
+    (disk := SpillDisk(monkeypatch)).full_directories.add(tmp_path)
+    monkeypatch.setattr(memory, "REMOVAL_TIMEOUT_S", 0.1)
+    with ThreadPoolExecutor(1) as threads:
+        future = threads.submit(allocate_buffer, MIB)
+        with contextlib.suppress(TimeoutError):
+            future.result(30)
+        disk.full_directories.clear()
+        assert str(tmp_path) in get_mapped_path(future.result())
+
+
 def test_an_event_loop_does_not_wait_for_a_full_disk(tmp_path, full_budget, monkeypatch, caplog):
     async def allocate_arrays():
         return allocate_state_array(MIB), allocate_buffer(MIB)

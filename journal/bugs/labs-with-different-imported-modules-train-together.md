@@ -19,7 +19,9 @@
   refuse each other. Covering libraries like checkouts would make labs agree on versions of tqdm and on optional
   dependencies, and the reverse would let labs with different code train together. Commit ce3ffbc accepts such labs, since it
   compares no helper. No single digest can serve both: a helper and an optional library can have equal files and imports.
-  Comparing only the modules that both sides cover would work, but would move them out of the run's identity.
+  Two ways to compare them in the handshake were tried on a helper with a conditional submodule and an optional library. Comparing only the packages that both sides
+  cover fails, since the helper's own digest differs. Hashing the index installation like a checkout gives the helper's digest, but adds the library's. So a process would have to search the
+  subsets of its packages for one that gives the run's fingerprint, which a joining lab does not have yet.
   A module that only a local
   variable holds after `importlib` has loaded it is not covered.
 - **Rejected.** The content of `sys.modules` differs between a peer and a worker. A digest of the model's

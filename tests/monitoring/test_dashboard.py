@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from selenium import webdriver
 
 from burstmesh.config.peer import MetricsConfig, format_peer_config, load_peer_config
+from burstmesh.directory.sockets import hold_socket
 from burstmesh.local.mesh import LocalMesh, MeshSettings
-from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.metrics_server import serve_metrics
+from burstmesh.monitoring.status import STARTING_SOCKET_NAME, fetch_status
 from burstmesh.monitoring.step_metrics import read_step_metrics
 from tests.support.deployment import reserve_address
 from tests.support.meshes import run_peers, wait_until
@@ -167,6 +169,16 @@ def test_page_survives_a_pause_and_a_restart_of_its_peer(tmp_path, browser):
         script = "return document.getElementById('goodput-chart').data[0].y.map(y => y === null)"
         wait_until(lambda: browser.execute_script(script) == [False, False, True, False, False])
         assert get_plotted_losses(browser) == {s.step: s.loss for s in mesh.read_steps()[0]}
+
+
+def test_page_says_that_its_peer_is_starting(tmp_path, browser):
+    with (
+        serve_metrics(tmp_path, "127.0.0.1:0") as url,
+        hold_socket(tmp_path / STARTING_SOCKET_NAME),
+    ):
+        browser.get(url)
+        wait_until(lambda: "is starting" in get_text(browser, "health"))
+    wait_for_text(browser, "health", "the peer does not answer")
 
 
 def test_page_follows_a_run_from_no_workers_to_its_end(tmp_path, browser):

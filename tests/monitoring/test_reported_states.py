@@ -16,6 +16,7 @@ from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
 from burstmesh.monitoring.status import fetch_status
 from burstmesh.monitoring.step_metrics import compute_typical_step_s
+from burstmesh.monitoring.step_recorder import StepRecorder
 from tests.monitoring.test_monitoring import fetch_url
 from tests.peer.test_approvals import approve_list
 from tests.support.deployment import reserve_address
@@ -86,6 +87,16 @@ def test_wait_for_a_majority_is_the_start_phase(tmp_path):
             )
 
 
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_step_that_waited_for_a_majority_has_no_latency(tmp_path, is_blocked):
+    recorder, start_time = StepRecorder(MagicMock(), tmp_path), time.monotonic()
+    for name in ("step_start", "gradient_complete"):
+        recorder.record_event(name, 1, {})
+    blocked_until = start_time + 60 * is_blocked
+    latency = recorder.split_latency(1, start_time, start_time, start_time + 61, blocked_until)
+    assert bool(latency) != is_blocked
+
+
 def test_stalls_do_not_count_in_the_time_remaining():
     assert compute_typical_step_s([0.1, 60]) == pytest.approx(0.1)
     assert compute_typical_step_s([20, 40, 30, 600]) == 30
@@ -153,13 +164,25 @@ def test_restarted_peer_reports_no_end_that_a_majority_has_not_confirmed(tmp_pat
         assert fetch_status(first.directory).state == "finished"
 
 
-@pytest.mark.parametrize("cause", [None, "disk", "corpus", "fork"])
-def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
-    monitor = MagicMock(divergence=None, _step_duration_s=0.0, _committed_at=time.monotonic() - 60)
+def get_state_after_a_minute(durations_s, cause=None):
+    """Return the state of a peer with a majority and workers, after steps of `durations_s`."""
+    monitor = MagicMock(divergence=None, _committed_at=time.monotonic() - 60)
+    monitor._previous_duration_s, monitor._step_duration_s = [0, 0, *durations_s][-2:]
     monitor._is_paused.return_value = monitor._is_blocked.return_value = False
-    monitor._compute_typical_step_s.return_value = None
+    monitor._compute_typical_step_s.return_value = compute_typical_step_s(durations_s)
     node = monitor._node
     node.is_finished, node.get_peers.return_value = False, {"a": MagicMock()}
     node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
+    node.doubts.cross_check.list_disputed_kinds.return_value = ["canary"] * (cause == "canary")
     node.amendments.is_fork_undecided = cause == "fork"
-    assert Monitor._get_state(monitor) == ("stalled" if cause else "training")
+    return Monitor._get_state(monitor)
+
+
+@pytest.mark.parametrize("cause", [None, "disk", "corpus", "canary", "fork"])
+def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
+    assert get_state_after_a_minute([], cause) == ("stalled" if cause else "training")
+
+
+def test_previous_stall_does_not_hide_the_next_one():
+    assert get_state_after_a_minute([1, 1, 1, 1, 3600]) == "stalled"
+    assert get_state_after_a_minute([1, 1, 1, 100, 100]) == "training"

@@ -61,6 +61,15 @@ def test_peer_and_plan_name_the_smallest_budget(peer_directory):
     assert "--peer-memory: invalid size" in error
 
 
+def test_planned_disk_space_holds_the_first_spill_file(peer_directory):
+    budget_bytes = find_smallest_budget(peer_directory)
+    options = ["--peer-memory", f"{budget_bytes >> 20}MiB", "--gflops", 1, "--json"]
+    planned_bytes = json.loads(run_cli("plan", peer_directory, *options).stdout)["disk"][
+        "spill_bytes"
+    ]
+    assert planned_bytes > memory.SLAB_BYTES
+
+
 def test_the_smallest_budget_covers_an_amended_context_length(tmp_path):
     amendments = [{"from_step": 2, "model": {"context_length": 2048}}]
     run_path = write_run(tmp_path, model={"family": "llama"}, amendments=amendments)

@@ -61,7 +61,7 @@ class MachineChecks:
         self._worker_count = config.pool.workers if worker_count is None else worker_count
         self._local_count = self._worker_count if config.launcher.kind == "local" else 0
         self._corpus: Corpus | None = None
-        self._spilled_bytes = 0
+        self._spill_disk_bytes = 0
 
     def run_checks(self) -> Iterator[Finding]:
         for subject, check in {
@@ -141,16 +141,17 @@ class MachineChecks:
         plan = plan_memory(self.run, self.engine, cap_bytes)
         config = replace(self.config, pool=replace(self.config.pool, workers=self._worker_count))
         budget = PeerBudget(self.directory, config, self.run, self.engine, plan, len(self.members))
-        memory, self._spilled_bytes = budget.sizing.memory, budget.sizing.spilled_bytes
+        memory, spilled_bytes = budget.sizing.memory, budget.sizing.spilled_bytes
+        self._spill_disk_bytes = memory.get_spill_disk_bytes(budget.sizing.budget_bytes)
         worker_bytes = self._local_count * launcher.memory_cap_bytes
         text = (
             f"of {_format_size(limit_bytes)}, the peer needs about "
             f"{_format_size(memory.total_bytes)}, and {self._local_count} workers up to "
             f"{_format_size(worker_bytes)}"
         )
-        if self._spilled_bytes:
-            text += f"; the peer streams {_format_size(self._spilled_bytes)} from its disk"
-        if memory.total_bytes - self._spilled_bytes + worker_bytes > limit_bytes:
+        if spilled_bytes:
+            text += f"; the peer streams {_format_size(spilled_bytes)} from its disk"
+        if memory.total_bytes - spilled_bytes + worker_bytes > limit_bytes:
             advice = "lower pool.workers or launcher.worker_memory, or add memory"
             yield Finding("warning", "memory", f"{text}; {advice}")
         else:
@@ -171,7 +172,7 @@ class MachineChecks:
             with contextlib.suppress(FileNotFoundError):  # A running peer prunes.
                 available_bytes += stored_path.stat().st_size
         needed_bytes = sum(msgspec.structs.astuple(use))
-        needed_bytes += 0 if self._is_running else self._spilled_bytes
+        needed_bytes += 0 if self._is_running else self._spill_disk_bytes
         text = (
             f"the run needs about {_format_size(needed_bytes)} by step {run.last_step:,}, and "
             f"{path} has room for {_format_size(available_bytes)}"

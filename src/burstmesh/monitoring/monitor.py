@@ -1,6 +1,7 @@
 """A running peer's status, and its log lines for commits and stalls."""
 
 import logging
+import math
 import os
 import time
 from collections import deque
@@ -90,11 +91,12 @@ class Monitor:
         self._load_meter = load_meter
         self._link_delays = LinkDelays(self._committed_at)
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
-        self._step_duration_s = 0.0
+        self._step_duration_s = self._previous_duration_s = 0.0
         self._logged_wait = ""
 
     def handle_commit(self, record: StepRecord) -> None:
         now = time.monotonic()
+        self._previous_duration_s = self._step_duration_s
         self._step_duration_s, self._committed_at = now - self._committed_at, now
         if record.held_out_loss is not None:
             self._evaluated_record = record
@@ -113,7 +115,7 @@ class Monitor:
             **msgspec.structs.asdict(summary),
             duration_s=round(self._step_duration_s, 4),
             latency_seconds=self._recorder.split_latency(
-                record.step, pools_end_time, start_time, now
+                record.step, pools_end_time, start_time, now, self._blocked_until
             ),
             phase_seconds=self._recorder.split_step(
                 record.step, start_time, now, self._blocked_until
@@ -235,9 +237,12 @@ class Monitor:
         has_workers = any(peer.pool.capacity.worker_count for peer in node.get_peers().values())
         if self._is_blocked() or not has_workers:
             return "stalled" if waited_s > MIN_STALL_S else "training"
-        if not (step_s := max(self._compute_typical_step_s() or 0.0, self._step_duration_s)):
+        # One long step may have been a stall, but two show that steps have become longer.
+        latest_s = min(self._step_duration_s, self._previous_duration_s or math.inf)
+        if not (step_s := max(self._compute_typical_step_s() or 0.0, latest_s)):
             has_error = node.disk.error or node.contribution.corpus_error
-            if not (has_error or node.amendments.is_fork_undecided):
+            is_disputed = node.doubts.cross_check.list_disputed_kinds()
+            if not (has_error or is_disputed or node.amendments.is_fork_undecided):
                 return "training"  # The first step can take any time.
         return "stalled" if waited_s > compute_stall_timeout_s(step_s) else "training"
 

@@ -58,14 +58,23 @@ class StepRecorder:
             self._end_times[step][name] = time.monotonic()
 
     def split_latency(
-        self, step: int, pools_end_time: float, previous_commit_time: float, end_time: float
+        self,
+        step: int,
+        pools_end_time: float,
+        previous_commit_time: float,
+        end_time: float,
+        blocked_until: float = 0.0,
     ) -> dict[str, float]:
         """Return the seconds in each of the `LATENCY_PHASES`. Call this before `split_step`.
 
-        `pools_end_time` is when the last lab's pool delivered. A fetched step has no latency.
+        `pools_end_time` is when the last lab's pool delivered. A fetched step has no latency, and
+        neither has one that began before `blocked_until`, the end of a wait for a majority.
         """
         times = self._end_times[step]
-        if not {"step_start", "gradient_complete"} <= times.keys():
+        if (
+            not {"step_start", "gradient_complete"} <= times.keys()
+            or times["step_start"] < blocked_until
+        ):
             return {}
         pools_end_time = max(pools_end_time, times.get("pool_done", 0.0))
         boundaries = [

@@ -8,6 +8,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.config.sizes import format_size
 from burstmesh.directory import memory_budget
 from burstmesh.errors import InputError
+from burstmesh.memory import SLAB_BYTES
 from burstmesh.mesh.replication.verified_state import DIRECTION_QUEUE_COUNT, QUEUE_COUNT
 from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.stage import Engine
@@ -64,6 +65,14 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
         spare_bytes = self.process_bytes + memory_budget.get_window_bytes(budget_bytes)
         excess_bytes = max(0, self.total_bytes + spare_bytes - budget_bytes)
         return min(excess_bytes, self.total_bytes - self.reserved_bytes)
+
+    def get_spill_disk_bytes(self, budget_bytes: int) -> int:
+        """Return the peak of the spill files' blocks, which exceeds their usual content.
+
+        Sums can be twice their usual size, and a slab's blocks are reserved before they are used.
+        """
+        spilled_bytes = self.get_spilled_bytes(budget_bytes)
+        return spilled_bytes and spilled_bytes + self.sums_bytes + 2 * SLAB_BYTES
 
 
 def check_budget(budget_bytes: int, needed_bytes: int, subject: str = "this model") -> None:

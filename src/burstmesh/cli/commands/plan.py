@@ -186,7 +186,7 @@ def print_plan(
         storage = replace(storage, keep_interval_steps=keep_interval_steps)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
     disk_use = predict_disk_use(run, engine.layout, storage, run.steps, gradient_bytes, peer_count)
-    disk_use = replace(disk_use, spill_bytes=peer_use.get_spilled_bytes(budget_bytes))
+    disk_use = replace(disk_use, spill_bytes=peer_use.get_spill_disk_bytes(budget_bytes))
     simulated_times = []
     if simulate:
         from burstmesh.testbed.simulator.timing import simulate_steps

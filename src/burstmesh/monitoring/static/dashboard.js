@@ -6,6 +6,7 @@ const REQUEST_TIMEOUT_MS = 30000;
 const MAX_DATA_AGE_MS = 3 * POLL_INTERVAL_MS;
 const CHART_CONFIG = { responsive: true, displayModeBar: false };
 
+let startingReason = null;
 let latestData = null;
 let receivedAt = performance.now();
 
@@ -110,7 +111,7 @@ function renderOutage() {
     setText("data-age", `(the peer no longer answers; ${age})`);
     return;
   }
-  setText("health", "the peer does not answer", "error");
+  setText("health", startingReason ?? "the peer does not answer", "error");
   setText("data-age", latestData ? `(${age})` : "");
   setText("goodput", "-");
   setText("remaining", "-");
@@ -121,9 +122,11 @@ async function pollPeer() {
   const timer = setInterval(() => {
     if (performance.now() - receivedAt > MAX_DATA_AGE_MS) renderOutage();
   }, POLL_INTERVAL_MS);
-  const data = await fetch("dashboard.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
-    .then((response) => (response.ok ? response.json() : null))
+  const reply = await fetch("dashboard.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
+    .then((response) => response.json())
     .catch(() => null);
+  startingReason = reply?.waiting_for; // A starting peer sends it with status 503.
+  const data = reply?.status ? reply : null;
   clearInterval(timer);
   setTimeout(pollPeer, POLL_INTERVAL_MS);
   if (!data) {

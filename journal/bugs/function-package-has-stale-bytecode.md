@@ -1,0 +1,8 @@
+# A function's package had stale bytecode
+
+- **Found by** an independent tester (a model).
+- **Symptom:** after `unzip`, 1,491 of 1,832 files of bytecode were stale, and a worker's imports took twice as long.
+- **Cause:** pip's bytecode holds its source's modification time, which a zip file rounds to 2 s.
+- **Fix:** `build-package` compiles with checked hashes. Unchecked ones would ignore an edit of a deployed file.
+- **Cost:** each import hashes its source. Not measured.
+- **Test:** `test_bytecode_in_a_functions_package_stays_valid`.
