@@ -97,6 +97,18 @@ def test_a_small_model_needs_no_room_for_windows(peer_directory, monkeypatch):
         OpenedPeer(peer_directory, PeerOptions(workers=40))
 
 
+def test_a_small_models_limit_holds_the_activations_of_its_verifier(tmp_path, monkeypatch):
+    run_path = write_run(tmp_path, model={"family": "llama", "width": 64, "context_length": 16384})
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    sizing = OpenedPeer(directory := tmp_path / "mesh/a", PeerOptions(workers=4)).budget.sizing
+    memory = sizing.memory
+    assert memory.total_bytes - memory.reserved_bytes < memory_budget.MIN_WINDOW_BYTES // 2
+    limit_bytes = memory.total_bytes + 3 * memory.verifier_bytes  # Four workers, and no verifier.
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
+    with pytest.raises(InputError, match="for the peer and 4 local workers"):
+        OpenedPeer(directory, PeerOptions(workers=4))
+
+
 def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypatch):
     run_path = write_run(tmp_path, model={"width": 512, "vocab_size": 4096})
     run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")

@@ -186,7 +186,8 @@ class PeerBudget:
             return ModelSizing(plan, memory, budget_bytes)
         # A local worker needs about as much as the verifier. None runs during a peer's start.
         worker_bytes = self._worker_count * memory.verifier_bytes
-        running_bytes = self._peer_count * memory.min_running_bytes + worker_bytes
+        peer_bytes = memory.get_min_running_bytes(engine.base_bytes)
+        running_bytes = self._peer_count * peer_bytes + worker_bytes
         start_bytes = max(min_bytes, self._peer_count * self._start_bytes)
         if limit_bytes < (needed_bytes := max(running_bytes, start_bytes)):
             peers = "the peer" if self._peer_count == 1 else f"{self._peer_count} peers"

@@ -50,15 +50,14 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
     def min_budget_bytes(self) -> int:
         return self.reserved_bytes + 2 * memory_budget.get_window_bytes(self.reserved_bytes)
 
-    @property
-    def min_running_bytes(self) -> int:
-        """The part of the smallest budget that a peer uses.
+    def get_min_running_bytes(self, module_bytes: int) -> int:
+        """Return the part of the smallest budget that a peer uses.
 
-        A small model fills no window, and its verifier is mostly modules that the peer maps too.
+        A small model fills no window, and `process_bytes` has room for its verifier's modules.
         """
         data_bytes = self.total_bytes - self.reserved_bytes
         is_small = data_bytes <= memory_budget.MIN_WINDOW_BYTES // 2
-        return self.process_bytes + data_bytes if is_small else self.min_budget_bytes
+        return self.total_bytes - module_bytes if is_small else self.min_budget_bytes
 
     def get_spilled_bytes(self, budget_bytes: int) -> int:
         """The allocator also finds `process_bytes` in the heap that it measures."""
