@@ -9,14 +9,18 @@ from unittest.mock import MagicMock
 
 import pytest
 
+from burstmesh.directory.startup import retry_disk_operation
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedReport
 from burstmesh.monitoring.link_meter import get_link_capacities
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
-from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.status import PeerStartingError, fetch_status
 from burstmesh.monitoring.step_metrics import compute_typical_step_s
 from burstmesh.monitoring.step_recorder import StepRecorder
+from burstmesh.peer.process import run_peer
+from burstmesh.storage.files import WriteError
 from tests.monitoring.test_monitoring import fetch_url
 from tests.peer.test_approvals import approve_list
 from tests.support.deployment import reserve_address
@@ -39,11 +43,38 @@ def test_status_says_that_a_peer_is_starting(tmp_path):
     peer.start()
     try:
         wait_until(lambda: "is starting" in read_error())
-        assert all("is starting" in read_error() for _ in range(2))  # These find a full backlog.
+        peer.send_signal(signal.SIGSTOP)
+        assert all("is starting" in read_error() for _ in range(2))  # These get no reply.
     finally:
         peer.send_signal(signal.SIGKILL)
         peer.wait_for_exit()
     assert "no peer is running" in read_error()
+
+
+def test_status_names_the_disk_error_for_which_a_start_waits(tmp_path, monkeypatch):
+    def record_status():
+        with pytest.raises(PeerStartingError) as refusal:
+            fetch_status(tmp_path)
+        messages.append(str(refusal.value).partition("is starting: ")[2])
+
+    def write_file():
+        record_status()
+        if len(messages) == 1:
+            raise WriteError("cannot write a")
+
+    def open_peer(*_):
+        retry_disk_operation(write_file)
+        record_status()
+        raise InputError("opened")
+
+    messages = []
+    (tmp_path / "peer.toml").write_text('name = "a"\n')
+    monkeypatch.setattr("burstmesh.directory.sockets.HELD_SOCKET_TIMEOUT_S", 60)
+    monkeypatch.setattr("burstmesh.peer.process.OpenedPeer", open_peer)
+    with pytest.raises(InputError, match="opened"):
+        run_peer(tmp_path, None)
+    usual = "it opens its corpus and restores its state"
+    assert messages == [usual, "it waits for its disk: cannot write a", usual]
 
 
 def test_peer_that_waits_for_founders_serves_its_health(tmp_path):

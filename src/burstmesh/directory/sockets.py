@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import errno
 import logging
 import os
 import socket
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from burstmesh.directory.lease import is_leased_elsewhere
 from burstmesh.errors import InputError
 
 RETRY_DELAY_S = 1.0
+HELD_SOCKET_TIMEOUT_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -59,29 +60,45 @@ async def serve_socket(
 
 
 @contextlib.contextmanager
-def hold_socket(path: Path) -> Iterator[None]:
-    """Listen without accepting. Unlike a marker file, that ends when the process is killed."""
+def hold_socket(path: Path, get_text: Callable[[], str] = str) -> Iterator[None]:
+    """Send `get_text()` to each client. Unlike a marker file, that ends with a killed process."""
+
+    def answer_clients() -> None:
+        with contextlib.suppress(OSError):  # The listener has been shut down.
+            while True:
+                with listener.accept()[0] as connection, contextlib.suppress(OSError):
+                    connection.send(os.fsencode(get_text()), socket.MSG_DONTWAIT)
+
     with socket.socket(socket.AF_UNIX) as listener:
         with contextlib.suppress(OSError), _open_alias(path) as alias:  # The disk may be full.
             path.unlink(missing_ok=True)
             listener.bind(alias)
-            listener.listen(0)
+            listener.listen()
+        (thread := threading.Thread(target=answer_clients, name="starting", daemon=True)).start()
         try:
             yield
         finally:
             with contextlib.suppress(OSError):
                 path.unlink()
+            with contextlib.suppress(OSError):
+                listener.shutdown(socket.SHUT_RDWR)
+            thread.join(HELD_SOCKET_TIMEOUT_S)
 
 
-def is_socket_held(path: Path) -> bool:
+def read_held_socket(path: Path) -> str | None:
+    """Return the text of `hold_socket`, "" if its process is busy, or None if there is none."""
     with (
         contextlib.suppress(OSError),
         _open_alias(path) as alias,
         socket.socket(socket.AF_UNIX) as connection,
     ):
-        connection.setblocking(False)
-        return connection.connect_ex(alias) in (0, errno.EAGAIN)  # EAGAIN: the backlog is full.
-    return False
+        connection.settimeout(HELD_SOCKET_TIMEOUT_S)
+        try:
+            connection.connect(alias)
+            return connection.recv(1 << 16).decode(errors="replace")
+        except (TimeoutError, BlockingIOError):  # The latter means that the backlog is full.
+            return ""
+    return None
 
 
 @contextlib.contextmanager

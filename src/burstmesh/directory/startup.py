@@ -62,6 +62,7 @@ from burstmesh.training.state import TrainingState, hash_arrays
 LOCK_FILE_NAME = "lock"
 
 logger = logging.getLogger(__name__)
+_disk_error = ""
 
 
 class DirectoryInUseError(InputError):
@@ -179,18 +180,26 @@ def _retry_miscomputation(open_store: Callable[[], OpenRun]) -> OpenRun:
 
 def retry_disk_operation(operation: Callable[[], ResultT]) -> ResultT:
     """Repeat a starting peer's `operation` while it raises a retryable error."""
-    logged_error = ""
-    while True:
-        try:
-            return operation()
-        except (WriteError, InputError) as error:
-            if not is_retryable_error(error):
-                raise
-            if str(error) != logged_error:
-                action = "can be read" if isinstance(error, ReadError) else "accepts writes"
-                logger.warning("not starting until the disk %s: %s", action, error)
-            logged_error = str(error)
-        time.sleep(RETRY_DELAY_S)
+    global _disk_error
+    try:
+        while True:
+            try:
+                return operation()
+            except (WriteError, InputError) as error:
+                if not is_retryable_error(error):
+                    raise
+                if str(error) != _disk_error:
+                    action = "can be read" if isinstance(error, ReadError) else "accepts writes"
+                    logger.warning("not starting until the disk %s: %s", action, error)
+                _disk_error = str(error)
+            time.sleep(RETRY_DELAY_S)
+    finally:
+        _disk_error = ""
+
+
+def get_disk_error() -> str:
+    """Return the error for which `retry_disk_operation` is repeating an operation, or ""."""
+    return _disk_error
 
 
 def open_stored_corpus(

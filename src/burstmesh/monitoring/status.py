@@ -10,7 +10,7 @@ from typing import Any, Literal, TypeAlias
 import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
-from burstmesh.directory.sockets import connect_socket, is_socket_held, serve_socket
+from burstmesh.directory.sockets import connect_socket, read_held_socket, serve_socket
 from burstmesh.errors import InputError
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
@@ -199,11 +199,10 @@ def serve_status(
 
 def fetch_status(peer_directory: Path, timeout_s: float = TIMEOUT_S) -> PeerStatus:
     """Return the status of the peer in `peer_directory`. Raise InputError if none answers."""
-    if is_socket_held(peer_directory / STARTING_SOCKET_NAME):
-        raise PeerStartingError(
-            f"the peer in {peer_directory} is starting: it opens its corpus, restores its state, "
-            "or waits for its disk, which its log would name"
-        )
+    if (disk_error := read_held_socket(peer_directory / STARTING_SOCKET_NAME)) is not None:
+        action = "opens its corpus and restores its state"
+        action = f"waits for its disk: {disk_error}" if disk_error else action
+        raise PeerStartingError(f"the peer in {peer_directory} is starting: it {action}")
     with (
         connect_socket(peer_directory / SOCKET_NAME, timeout_s) as connection,
         connection.makefile("rb") as stream,

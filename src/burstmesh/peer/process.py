@@ -18,6 +18,7 @@ from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.sockets import hold_socket
+from burstmesh.directory.startup import get_disk_error
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL
@@ -300,7 +301,9 @@ def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
             serve_metrics(peer_directory, address, dashboard) as metrics_url,
             contextlib.ExitStack() as starting,
         ):
-            starting.enter_context(hold_socket(peer_directory / STARTING_SOCKET_NAME))
+            starting.enter_context(
+                hold_socket(peer_directory / STARTING_SOCKET_NAME, get_disk_error)
+            )
             peer = Peer(OpenedPeer(peer_directory, options, resources), dashboard, starting.close)
             try:
                 return run_process(lambda runtime: peer.serve(runtime, metrics_url))
