@@ -52,13 +52,22 @@ def check_child(process: subprocess.Popen[bytes], output_path: Path) -> None:
         raise SystemExit(f"{output_path}: exit status {process.returncode}:\n{tail}")
 
 
+def read_process_stat(pid: int) -> list[bytes]:
+    """Return the fields of /proc/PID/stat that follow the command's name."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+
+
+def read_disk_busy_s() -> float:
+    rows = map(str.split, Path("/proc/diskstats").read_text().splitlines())
+    return max((int(row[12]) / 1000 for row in rows), default=0.0)
+
+
 def list_descendants(root_pid: int) -> list[int]:
     """Return the ids of the processes below `root_pid`, parents first."""
     children = defaultdict(list)
     for name in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            fields = Path(f"/proc/{name}/stat").read_bytes().rpartition(b")")[2].split()
-            children[int(fields[1])].append(int(name))
+            children[int(read_process_stat(int(name))[1])].append(int(name))
     pids = [root_pid]
     for pid in pids:
         pids.extend(children[pid])
@@ -104,9 +113,20 @@ class Sampler:
         user, nice, system, idle, io_wait, interrupts, soft_interrupts, stolen = seconds
         cpu_times = (user + nice, system + interrupts + soft_interrupts)
         peak_bytes = 0
+        role_ticks = sum(map(int, read_process_stat(os.getpid())[13:15]))  # cutime and cstime
         for pid in list_descendants(os.getpid()):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):  # Exited.
+                role_ticks += sum(map(int, read_process_stat(pid)[11:15]))
                 peak_bytes = max(peak_bytes, get_peak_resident_bytes(pid))
-        append_record(
-            self._path, Sample(now, *byte_counts, *cpu_times, peak_bytes, idle + io_wait, stolen)
+        sample = Sample(
+            now,
+            *byte_counts,
+            *cpu_times,
+            peak_bytes,
+            idle_cpu_s=idle + io_wait,
+            stolen_cpu_s=stolen,
+            io_wait_cpu_s=io_wait,
+            disk_busy_s=read_disk_busy_s(),
+            role_cpu_s=role_ticks / os.sysconf("SC_CLK_TCK"),
         )
+        append_record(self._path, sample)

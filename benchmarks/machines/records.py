@@ -37,6 +37,12 @@ class Sample(msgspec.Struct, frozen=True, array_like=True):
     idle_cpu_s: float = 0.0
     stolen_cpu_s: float = 0.0
     """The time in which a runnable virtual CPU was not run by the hypervisor."""
+    io_wait_cpu_s: float = 0.0
+    """The part of `idle_cpu_s` in which a thread waited for a disk."""
+    disk_busy_s: float = 0.0
+    """The time with a request in flight, on the busiest disk."""
+    role_cpu_s: float = 0.0
+    """The CPU time of the role's child processes and their descendants, exited ones included."""
 
 
 class HostKill(msgspec.Struct, frozen=True):
