@@ -1,7 +1,6 @@
 """`prepare --format chat` keeps every field of a record in its place, or refuses the record."""
 
 import json
-import re
 from pathlib import Path
 
 import numpy as np
@@ -173,14 +172,12 @@ def test_arguments_under_another_key_are_rendered_or_refused(call):
 
 
 @pytest.mark.parametrize("arguments", [{}, "{}", ARGUMENTS, json.dumps(ARGUMENTS)])
-def test_call_may_have_metadata_and_repeat_its_arguments(arguments, capsys):
+def test_call_may_have_metadata_and_repeat_its_arguments(arguments):
     decoded = json.loads(arguments) if isinstance(arguments, str) else arguments
     answer = create_call(arguments, "")
     answer["tool_calls"][0] |= {"extra_content": {"signature": "Cvc"}, "args": decoded}
     _, targets = prepare_texts({"messages": [QUESTION, answer] * 2}, JSON_CALLS)
     assert targets == f"get_tide{json.dumps(decoded)}<|end|>" * 2
-    warned_fields = re.findall("omits the field '(.*?)'", capsys.readouterr().err)
-    assert warned_fields == ["tool_calls.extra_content"]
 
 
 @pytest.mark.parametrize("details", [DETAILS, json.dumps(DETAILS)])
@@ -196,13 +193,41 @@ def test_reasoning_may_be_repeated_in_other_fields(details):
     assert prepare_texts({"messages": [QUESTION, answer]}, template)[1].startswith("Hm. Yes.This")
 
 
-def test_omitted_text_of_an_unknown_field_is_reported_once(capsys):
-    answer = ANSWER | {"notes": [{"text": "Hm."}], "style": "Brief.", "score": 1, "id": "a"}
-    template = build_template("{{ m.style }}{{ m.content }}")
-    prepare_records([{"messages": [QUESTION, answer]}] * 2, template)
-    assert re.findall("omits the text of the message field '(.*?)'", capsys.readouterr().err) == [
-        "notes"
-    ]
+@pytest.mark.parametrize(
+    ("question", "answer", "name"),
+    [
+        ({}, {"notes": [{"text": "Hm."}]}, "notes"),
+        ({}, {"final_answer": "42"}, "final_answer"),
+        ({"context": "A text."}, {}, "context"),
+        ({"style": {"name": "Slow."}}, {}, "style"),
+        ({}, {"style": {"name": "Brief.", "example": "Yes."}}, "style"),
+        ({}, {"tool_calls": [{"name": "f", "arguments": {}, "kwargs": [2]}]}, "tool_calls.kwargs"),
+    ],
+)
+def test_omitted_text_of_an_unknown_field_is_refused(question, answer, name):
+    calls = "{% for c in m.tool_calls %}{{ c.name }}{{ c.arguments }}{% endfor %}"
+    template = build_template(
+        "{{ m.style.name if m.role == 'assistant' }}{{ m.content }}" + calls,
+    )
+    valid = {"messages": [QUESTION, ANSWER | {"style": {"name": "Brief."}}]}
+    records = [valid, {"messages": [QUESTION | question, valid["messages"][1] | answer]}]
+    with pytest.raises(InputError, match=f"line 2: .*omits text .*add --allow-omitted {name}$"):
+        prepare_records(records, template)
+    assert len(prepare_records(records, template, allow_omitted=(name,))) == 2
+
+
+def test_metadata_and_repeated_text_may_be_omitted():
+    metadata = {"id": "a", "message_id": "b", "turnId": "c", "language": "en", "score": 1}
+    metadata |= {"metadata": {"timestamp": "10:30"}, "note": " ", "raw": ANSWER["content"]}
+    assert prepare_texts({"messages": [QUESTION, ANSWER | metadata]})[1] == "This one.<|end|>"
+
+
+def test_omitted_field_is_not_skipped_as_malformed():
+    answers = (ANSWER, ANSWER | {"country": "Peru", "state": "Lima"})
+    Path("a.jsonl").write_text("\n".join(json.dumps({"messages": [QUESTION, a]}) for a in answers))
+    command = ("prepare", "a.jsonl", "--format=chat", "--tokenizer=./source", "--output=chats")
+    error = run_cli(*command, "--skip-malformed", expected_status=2).stderr
+    assert "all 2 conversations" in run_cli(*command, *error.split(", add ")[1].split()).stderr
 
 
 @pytest.mark.parametrize(

@@ -27,6 +27,10 @@ class RecordError(Exception):
     """One record is unusable. The reader adds its location."""
 
 
+class OmittedFieldError(Exception):
+    """The template omits a field of a record. The reader adds its location, and never skips it."""
+
+
 class Conversation(NamedTuple):
     messages: list[Message]
     answer_indices: list[int]

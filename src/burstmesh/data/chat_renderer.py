@@ -1,7 +1,7 @@
 """The text of a conversation, and the spans of its answers in that text."""
 
 import re
-import sys
+import shlex
 from contextlib import suppress
 from functools import partial
 from itertools import product
@@ -10,23 +10,21 @@ from typing import Any, NamedTuple
 
 from burstmesh.config.locations import resolve_source
 from burstmesh.data.chat_answers import PROBE_PARTS, PROBE_WORD, AnswerFinder, TurnSyntax
+from burstmesh.data.chat_fields import list_omitted_fields
 from burstmesh.data.chat_marks import (
     GENERATION_MARK,
-    KNOWN_FIELDS,
     TEXT_MARK,
     MarkedConversation,
     Rendering,
-    list_unknown_call_keys,
     map_strings,
     parse_rendering,
-    remove_call_key,
     remove_marks,
     remove_segment_marks,
 )
 from burstmesh.data.chat_records import (
-    CALL_FIELDS,
     Conversation,
     Message,
+    OmittedFieldError,
     RecordError,
     iterate_message_forms,
     parse_conversation,
@@ -110,7 +108,6 @@ class ChatRenderer:
         patterns = [re.escape(token.content) + r"\s+" for token in added_tokens if token.rstrip]
         self._stripping_token = re.compile("|".join(patterns) or "(?!)")
         """Matches a token with the whitespace that its offsets include."""
-        self._omitted_fields = set[str]()
         self._text_prefix = "".join(list_prefix_tokens(tokenizer, self._eos_token))
         self._templates: dict[str, _Template] = {}
         for name, text in self._template_texts.items():
@@ -151,7 +148,7 @@ class ChatRenderer:
         spans = [span for answer in answers for span in answer.spans]
         if not has_tags:  # With tags, the mask is that of transformers.
             spans = self._exclude_stripped_whitespace(rendering.text, spans)
-        self._report_omitted_fields(template, form, text)
+        self._check_unknown_fields(template, form, text)
         ends = [answer.end_token.span() for answer in answers]
         return Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
 
@@ -165,39 +162,16 @@ class ChatRenderer:
             for start, stop in spans
         ]
 
-    def _report_omitted_fields(self, template: ChatTemplate, chat: Conversation, text: str) -> None:
-        """An unknown field is not refused, since it may be an annotation such as the language."""
-
-        def report_omission(name: str, messages: list[Message], subject: str, target: str) -> None:
-            with suppress(RecordError):
-                if self._render_text(template, chat.variables, messages, False) == text:
-                    self._omitted_fields.add(name)
-                    print(
-                        f"warning: the chat template omits {subject}; to train on it, move it into "
-                        f"{target!r}, or set --chat-template",
-                        file=sys.stderr,
-                    )
-
-        keys: set[str] = set()
-        for message in chat.messages:
-            keys.update(
-                key
-                for key in message.keys() - KNOWN_FIELDS - self._omitted_fields
-                if map_strings(message[key], lambda _: "", False) != message[key]
+    def _check_unknown_fields(self, template: ChatTemplate, chat: Conversation, text: str) -> None:
+        """The error is no RecordError, since --skip-malformed would lose more than the fields."""
+        render_messages = partial(self._render_text, template, chat.variables, has_prompt=False)
+        allowed_fields = self._options.allow_omitted
+        if names := list_omitted_fields(chat.messages, text, render_messages, allowed_fields):
+            raise OmittedFieldError(
+                f"the chat template omits text of the message fields {names}; to train on it, move "
+                "it into 'content' or 'arguments', or set --chat-template; if it is metadata, add "
+                + shlex.join(word for name in names for word in ("--allow-omitted", name))
             )
-        for key in sorted(keys):
-            messages = [{k: v for k, v in item.items() if k != key} for item in chat.messages]
-            subject = f"the text of the message field {key!r}"
-            report_omission(key, messages, subject, "content")
-        for field in CALL_FIELDS:
-            calls = [message.get(field) for message in chat.messages]
-            for key in sorted(list_unknown_call_keys(calls)):
-                if (name := f"{field}.{key}") not in self._omitted_fields:
-                    messages = [
-                        item | {field: remove_call_key(item[field], key)} if field in item else item
-                        for item in chat.messages
-                    ]
-                    report_omission(name, messages, f"the field {name!r}", "arguments")
 
     def _concatenate_pair(self, chat: Conversation) -> Passage:
         if len(chat.messages) > 2 or any(map(chat.variables.get, ("tools", "documents"))):

@@ -147,7 +147,7 @@ class OutputDirectory:
         differences = [
             _format_option(name, value)
             for name, value in saved_options.items()
-            if value != options[name] and name != "allow_unknown"
+            if value != options[name] and name not in ("allow_unknown", "allow_omitted")
         ]
         if differences:
             raise self.describe_conflict(", ".join(differences))

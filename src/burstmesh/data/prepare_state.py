@@ -40,6 +40,8 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     chat_template: str | None = None
     allow_unknown: bool = False
     """It only lifts a refusal, so a resumed command may change it."""
+    allow_omitted: tuple[str, ...] = ()
+    """The message fields that the chat template may omit. It too only lifts a refusal."""
 
     def resolve_tokenizer(self) -> str | None:
         """Return an absolute path or a Hugging Face name. The option is stored as it was given."""

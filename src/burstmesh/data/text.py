@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import IO, Any, Literal, NamedTuple, TypeAlias
 
-from burstmesh.data.chat_records import MESSAGES_FIELD, OTHER_FIELDS, RecordError
+from burstmesh.data.chat_records import MESSAGES_FIELD, OTHER_FIELDS, OmittedFieldError, RecordError
 from burstmesh.data.compression import DECOMPRESSORS
 from burstmesh.data.files import File, report_errors
 from burstmesh.data.passages import PASSAGE_CHARACTERS, Passage, split_document
@@ -255,6 +255,8 @@ def _parse_chat(
         return passage._replace(location=location) if passage else iter([])
     except (RecordError, RecursionError) as error:
         return _MalformedRecord(f"{location}: {error}")
+    except OmittedFieldError as error:
+        raise InputError(f"{location}: {error}") from None
 
 
 def replace_surrogates(text: str) -> str:

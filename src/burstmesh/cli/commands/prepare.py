@@ -75,6 +75,10 @@ def prepare_text(
         bool,
         typer.Option("--allow-unknown", help="Lose the text that the tokenizer cannot encode."),
     ] = False,
+    allow_omitted: Annotated[
+        list[str] | None,
+        typer.Option(metavar="FIELD", help="Let the chat template omit this field of a message."),
+    ] = None,
     part: Annotated[
         str | None,
         typer.Option(metavar="I/N", help="Be one of N jobs that share the output directory."),
@@ -118,6 +122,7 @@ def prepare_text(
         keep_special_tokens=keep_special_tokens,
         chat_template=chat_template,
         allow_unknown=allow_unknown,
+        allow_omitted=tuple(allow_omitted or ()),
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
