@@ -1,8 +1,12 @@
 # Correct chats of 4aa466f6 are refused if it skipped a record that is now accepted
 
-- **Found by** an independent tester (a model). A **regression** of this round, from [another fix](first-answer-is-refused.md). **Open.**
+- **Found by** an independent tester (a model). A **regression** of this round, from [another fix](first-answer-is-refused.md).
 - **Symptom.** Such a corpus takes no further input, and does not resume. Runs still read it.
 - **Cause.** Its files are compared with those of all records that are accepted today. Format 4 stores only the number of skipped records.
-- **Fix.** None. A filter that omitted the conversations which the parts lack was removed, since it lost [added inputs](resumed-chats-omit-added-input.md) and [repaired records](finished-chats-omit-repaired-records.md). An exact filter needs the checks of 4aa466f6, and was not tried.
-- **Cost.** The inputs, or only the added ones, need a new `--output`.
-- **Test.** `test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt`, expected to fail.
+- **Fix.** `data/version_4_chats.py` has that release's checks, frozen. While a part that it wrote is compared or rebuilt, a record that they refuse is
+  malformed. All other text gets today's checks alone. The tokens still come from the one encoder, and must equal the recorded hashes.
+- **Failed attempt.** A filter that omitted the conversations which the parts lack lost [added inputs](resumed-chats-omit-added-input.md) and [repaired records](finished-chats-omit-repaired-records.md).
+- **Check.** The frozen checks gave the verdicts of 4aa466f6 for 15 records with each of 221 real templates: 2,713 accepted and 602 skipped.
+- **Cost.** 160 lines, and further renderings of those parts; not measured.
+- **Test.** `test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt`, `test_unfinished_chats_lack_only_the_skipped_records_of_their_stored_parts`,
+  `test_skipped_record_that_has_been_repaired_is_not_omitted`. Their corpora are from 4aa466f6. The first had inserted a record that 4aa466f6 accepts, and must not pass with that.

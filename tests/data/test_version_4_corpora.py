@@ -1,4 +1,7 @@
-"""Outputs of `prepare` as commit 4aa466f6 left them. "greetings" and "long" have wrong tokens."""
+"""Outputs of `prepare` as commit 4aa466f6 left them. "greetings" and "long" have wrong tokens.
+
+"skipped" lacks the first, third and last record of its input, which are now accepted.
+"""
 
 import itertools
 import json
@@ -30,7 +33,11 @@ def read_files(name):
 
 def repeat_command(name, *added_inputs, share=None, skips_malformed=False):
     options = parse_prepare_state(Path(name, "prepare.json").read_bytes(), name).options
-    arguments = (list_files([f"{name}.jsonl", *added_inputs]), Path(name), options)
+    arguments = (
+        list_files([f"{name.partition('-')[0]}.jsonl", *added_inputs]),
+        Path(name),
+        options,
+    )
     return (
         prepare_share(*arguments, share) if share else prepare_corpus(*arguments, skips_malformed)
     )
@@ -112,19 +119,6 @@ def test_finished_chats_that_lack_a_repaired_record_are_refused(record_count):
     assert read_files("chats") == expected
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the skipped records are not recorded")
-@pytest.mark.parametrize("deletes_mask", [False, True])
-def test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt(deletes_mask):
-    insert_skipped_records()
-    Path("added.jsonl").write_text(read_greeting())
-    expected = read_files("chats")
-    if deletes_mask:
-        Path("chats/train-000000.npy.loss").unlink()
-    assert len(repeat_command("chats", "added.jsonl").groups) == 2
-    for name in ("train-000000.npy", "train-000000.npy.loss"):
-        assert read_files("chats")[name] == expected[name]
-
-
 def test_unfinished_chats_that_lack_an_earlier_record_are_refused(monkeypatch):
     ids = np.load("chats/train-000000.npy").tolist()
     text = "".join(map(load_tokenizer("chats/tokenizer.json").id_to_token, ids))
@@ -170,3 +164,39 @@ def test_chats_with_wrong_tokens_are_refused_and_kept(is_finished):
         repeat_command(name)
     assert read_files(name) == expected
     assert find_prepared_corpora(list_files([f"{name}/*.npy"]))
+
+
+@pytest.mark.parametrize("name", ["skipped", "skipped-trained"])
+def test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt(name):
+    shutil.copy("skipped.jsonl", "added.jsonl")
+    expected = read_files(name)
+    del expected["prepare.json"]
+    with pytest.raises(InputError, match=r"line 1: the earlier release .*--skip-malformed"):
+        repeat_command(name)
+    for added_inputs in ([], ["added.jsonl"], ["added.jsonl"]):
+        for path in Path(name).glob("train-*"):
+            path.unlink()
+        state = repeat_command(name, *added_inputs, skips_malformed=True)
+        assert expected.items() <= read_files(name).items()
+    assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 5]
+    assert [group.skipped_record_count for group in state.groups] == [3, 0]
+
+
+def test_unfinished_chats_lack_only_the_skipped_records_of_their_stored_parts(monkeypatch):
+    ids = np.load("skipped/train-000000.npy").tolist()
+    text = "".join(map(load_tokenizer("skipped/tokenizer.json").id_to_token, ids))
+    monkeypatch.setattr(prepare_batches, "BATCH_CHARACTERS", len(text))
+    mark_unfinished("skipped")
+    Path("skipped/train.filelist").unlink()
+    for _ in range(2):
+        state = repeat_command("skipped", skips_malformed=True)
+        assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 1]
+        assert state.groups[0].skipped_record_count == 2
+
+
+def test_skipped_record_that_has_been_repaired_is_not_omitted():
+    lines = Path("skipped.jsonl").read_text().splitlines(keepends=True)
+    lines[2] = lines[1].strip().ljust(len(lines[2]) - 1) + "\n"
+    Path("skipped.jsonl").write_text("".join(lines))
+    with pytest.raises(InputError, match=r"other input text.*new --output"):
+        repeat_command("skipped", skips_malformed=True)

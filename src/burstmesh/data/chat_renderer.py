@@ -3,7 +3,7 @@
 import re
 import shlex
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from itertools import product
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -45,6 +45,7 @@ from burstmesh.data.tokenizer import (
     select_separator,
     train_tokenizer,
 )
+from burstmesh.data.version_4_chats import Version4Checker, restore_messages
 from burstmesh.errors import InputError
 
 _GENERIC_CLASSES = ("PreTrainedTokenizerFast", "TokenizersBackend")
@@ -67,6 +68,8 @@ class ChatRenderer:
 
     def __init__(self, options: PrepareOptions) -> None:
         self._options, source = options, options.resolve_tokenizer()
+        self.applies_version_4_checks = False
+        """Whether a record that version 4 skipped is malformed."""
         model = source if source and not is_tokenizer_file(source) else None
         location = (
             resolve_source(options.chat_template, Path.cwd()) if options.chat_template else model
@@ -125,6 +128,8 @@ class ChatRenderer:
         if chat.is_text_pair and not self._options.chat_template:
             return self._concatenate_pair(chat)
         template, syntax, unpacks_arguments = self._select_template(chat.variables)
+        if self.applies_version_4_checks:
+            self._check_version_4_record(record, chat)
         variables, errors = map_strings(chat.variables, _normalize_text), []
         for messages in iterate_message_forms(chat.messages, unpacks_arguments):
             form = chat._replace(
@@ -151,6 +156,20 @@ class ChatRenderer:
         self._check_unknown_fields(template, form, text)
         ends = [answer.end_token.span() for answer in answers]
         return Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
+
+    def _check_version_4_record(self, record: dict[str, Any], chat: Conversation) -> None:
+        messages, variables = map_strings(
+            [restore_messages(record, self._options.field, chat), chat.variables],
+            lambda text: self._escape_text(_normalize_text(text)),
+        )
+        chat = chat._replace(messages=messages, variables=variables)
+        self._version_4_checker.check_conversation(chat)
+
+    @cached_property
+    def _version_4_checker(self) -> Version4Checker:
+        template = self._select_template({}).compiled
+        has_tags = GENERATION_VARIABLE in template.variable_names
+        return Version4Checker(partial(self._render_text, template), has_tags, self._special_token)
 
     def _exclude_stripped_whitespace(
         self, text: str, spans: list[tuple[int, int]], text_start: int = 0

@@ -183,10 +183,11 @@ class _PrepareJob:
             reader = PassageReader(self._options, self._skips_malformed, add_progress)
             batches = reader.read_batches(self._output.new_files)
             for index in range(state.count_finished_parts(), len(state.parts)):
-                self._verify_part(index, batches, len(state.groups))
+                self._verify_part(index, reader, batches, len(state.groups))
             if state.is_complete and not state.groups and next(batches, None):
                 raise self._output.describe_conflict("other input text")
             state.is_complete = False
+            reader.set_version_4_checks(False)
             texts = encode_batches(self._encoder, batches)
             for part, contents in self._build_parts(len(state.parts), len(state.groups), texts):
                 self._output.create_state()
@@ -293,18 +294,23 @@ class _PrepareJob:
             for group_index, group in enumerate(self._state.groups):
                 batches = reader.read_batches(self._output.finished_files[group_index])
                 for index in range(start, start + group.part_count):
-                    self._verify_part(index, batches, group_index)
+                    self._verify_part(index, reader, batches, group_index)
                 start += group.part_count
                 if next(batches, None):
                     raise self._output.describe_conflict("other input text")
 
-    def _verify_part(self, index: int, batches: Iterator[Batch], group_index: int) -> None:
+    def _verify_part(
+        self, index: int, reader: PassageReader, batches: Iterator[Batch], group_index: int
+    ) -> None:
         """Compare a recorded part with its text and its files, and write those that are missing.
 
         Version 4's chats must also have the files that this version gives.
         """
         state, part = self._state, self._state.parts[index]
         is_outdated = self._has_unchecked_chats(part)
+        is_whole = any(not g.skipped_record_count for g in state.groups[group_index:][:1])
+        has_checks = part.has_version_4_checks or (is_outdated and not is_whole)
+        reader.set_version_4_checks(has_checks)
         batches = islice(batches, part.batch_count)
         paths = [self._output.path / name for name in part.file_hashes]
         for path in filter(Path.exists, paths):
@@ -319,16 +325,17 @@ class _PrepareJob:
         built_parts = list(self._build_parts(index, group_index, texts))
         if [built_part.file_hashes for built_part, _ in built_parts] != [part.file_hashes]:
             if is_outdated:
-                # Version 4 did not record which conversations it skipped.
                 raise InputError(
                     f"{self._output.path} was prepared with other input text, or by an earlier "
-                    "release that gave it other tokens or targets, or skipped records that are now "
-                    "accepted; prepare the inputs, or only the added ones, into a new --output"
+                    "release that gave it other tokens or targets; prepare the inputs, or only the "
+                    "added ones, into a new --output"
                 )
             raise self._output.describe_conflict("other input text")
         self._output.write_files(built_parts[0][1])
         if is_outdated:
-            state.parts[index] = built_parts[0][0]
+            state.parts[index] = msgspec.structs.replace(
+                built_parts[0][0], has_version_4_checks=has_checks
+            )
 
     def _has_unchecked_chats(self, part: Part) -> bool:
         """Version 4 neither checked conversations nor counted their stop ids."""

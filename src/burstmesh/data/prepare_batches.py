@@ -52,13 +52,19 @@ class PassageReader:
         skips_malformed: bool,
         add_progress: Callable[[int], None] = lambda byte_count: None,
     ) -> None:
-        render_chat = ChatRenderer(options).render_record if options.format == "chat" else None
+        self._renderer = ChatRenderer(options) if options.format == "chat" else None
+        render_chat = self._renderer.render_record if self._renderer else None
         self._options = TextOptions(
             options.field, options.format, options.keep_special_tokens, render_chat
         )
         self._skips_malformed = skips_malformed
         self._add_progress = add_progress
         self.skipped_record_count = 0
+
+    def set_version_4_checks(self, is_enabled: bool) -> None:
+        """It applies from the next batch on, since `read_batches` reads no record ahead."""
+        if self._renderer:
+            self._renderer.applies_version_4_checks = is_enabled
 
     def read_batches(self, files: Iterable[File], is_counted: bool = True) -> Iterator[Batch]:
         passages = (item for file in files for item in self.read_file(file, None, is_counted))

@@ -171,9 +171,12 @@ class OutputDirectory:
             tokenizer = add_declared_tokens(tokenizer, location)
             conflict = f"another version of the tokenizer {options.tokenizer}"
         elif options.vocab_size:
-            select_batches = read_first_batches if state.legacy_group_count else sample_batches
             files = self.finished_files[0] if self.finished_files else self.new_files
-            batches = select_batches(files, options, self._skips_malformed)
+            if state.legacy_group_count:
+                batches = read_first_batches(files, options, self._skips_malformed)
+            else:
+                is_version_4 = bool(state.version_4_group_count)
+                batches = sample_batches(files, options, self._skips_malformed, is_version_4)
             batch_hashes = (hash_batch(batch, version=1) for batch in batches)
             tokenizer, source_hash = None, hash_to_hex(b"".join(batch_hashes))
             conflict = "other input text"

@@ -84,6 +84,8 @@ class Part(msgspec.Struct, frozen=True):
     """Those that also are targets within an answer, and end no conversation's last answer."""
     inner_separator_count: int = 0
     """How often a record that keeps its special tokens has the separator between two texts."""
+    has_version_4_checks: bool = False
+    """Whether it lacks the chats that version 4 skipped. That version does not state it."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):

@@ -18,7 +18,10 @@ _SECTION_COUNT = 512
 
 
 def sample_batches(
-    files: Sequence[File], options: PrepareOptions, skips_malformed: bool
+    files: Sequence[File],
+    options: PrepareOptions,
+    skips_malformed: bool,
+    is_version_4: bool = False,
 ) -> list[Batch]:
     """Return at most SAMPLE_CHARACTERS, in order. Every passage has the same probability."""
     sections = list(_select_sections(files, options))
@@ -27,6 +30,7 @@ def sample_batches(
     byte_count = sum(len(byte_range or range(file.size)) for file, byte_range, _ in sections)
     with show_progress("Sampling for the tokenizer", byte_count) as add_progress:
         reader = PassageReader(options, skips_malformed, add_progress)
+        reader.set_version_4_checks(is_version_4)
         for file, byte_range, probability in sections:
             for passage in reader.read_file(file, byte_range, is_counted=False):
                 if (key := generator.random() * probability) < threshold:
