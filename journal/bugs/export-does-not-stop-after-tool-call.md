@@ -4,8 +4,8 @@
 - **Symptom.** With a template that ends calls with their own token, `generate` continued after the call.
 - **Cause.** `prepare` took the stop token from one trial answer of text.
 - **Fix.** Prepare format 5 records the ids that end the corpus's answers, and the export stops at them. For a corpus of format 4, it adds
-  the special tokens that are the last target of an answer, and never another target, in the source's first and last million tokens.
-- **Left.** That sample can miss a rare token. Preparing the corpus again records all.
-- **Cost.** For format 4, a read of those tokens and their masks; not measured.
+  the special tokens that are the last target of an answer, and never another target, in the whole source.
+- **Failed attempt.** A sample of the first and last million tokens missed a rare token.
+- **Cost.** For format 4, one read of the source's tokens and masks when a peer first opens it; not measured.
 - **Tests.** `test_corpus_of_prepare_format_4_keeps_its_templates`, `test_token_within_answers_of_prepare_format_4_is_no_stop_token`,
-  `test_chats_are_rendered_and_stopped_as_in_the_corpus`.
+  `test_chats_are_rendered_and_stopped_as_in_the_corpus`, `test_export_stops_at_a_rare_stop_token_of_prepare_format_4`.

@@ -4,7 +4,12 @@
 - **Symptom.** Status 2 where commit 4aa466f6 trained. The advised `plan` cached nothing for a complete `[model]` table.
 - **Cause.** [The check for an adapter](adapter-on-the-hub-is-ignored.md) needed the list of files, which transformers does not save. A
   complete table skips `pin_revision`.
-- **Fix.** An offline cache that has tokenizer.json is accepted with a warning. `plan` always calls `pin_revision`.
-- **Cost.** Such a cache cannot rule out an adapter beside complete weights, so the run then starts from the weights alone. No offline check
-  can tell the two apart.
-- **Tests.** `test_offline_run_starts_from_the_cache_of_transformers`, `test_plan_caches_the_listing_for_a_complete_model_table`.
+- **Fix.** An offline cache is accepted if it has tokenizer.json, and generation_config.json or the record of its absence. `from_pretrained` requests
+  that file after the weights. With peft it also caches an adapter, which is refused. Without peft it returns the weights alone, and the run starts from the same
+  ones. `plan` always calls `pin_revision`.
+- **Failed attempt.** Accepting every cache with tokenizer.json trained from a partial download without its adapter.
+- **Limit.** Without peft, transformers never asks for adapter_config.json, so its caches of a repository with and without an adapter have the same files.
+  No offline check can tell them apart, or tell them from a download of the same files by name. A warning says so.
+- **Cost.** Any other partial cache needs `plan` once online, or its directory as `init_from`.
+- **Tests.** `test_offline_run_starts_from_the_cache_of_transformers`, whose cache transformers now fills, `test_adapter_that_a_partial_cache_omits_is_refused`,
+  `test_plan_caches_the_listing_for_a_complete_model_table`.

@@ -9,11 +9,12 @@ import transformers
 from tokenizers import processors
 
 from burstmesh import api
-from burstmesh.data.files import list_matches
+from burstmesh.data.files import list_files, list_matches
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.errors import InputError
+from burstmesh.model.huggingface import separator
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from tests.model.test_export import (
     ALPHA,
@@ -252,3 +253,23 @@ def test_ordinary_separator_keeps_the_eos_token(tmp_path, has_config):
             path.unlink()
     tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
     assert (tokenizer.eos_token_id, stop_ids) == (END_OF_TEXT, [BETA, END_OF_TEXT])
+
+
+def test_export_stops_at_a_rare_stop_token_of_prepare_format_4(tmp_path, monkeypatch):
+    monkeypatch.setattr(separator, "_SAMPLE_TOKENS", 2**15)
+    save_tokenizer(source := tmp_path / "source")
+    save_model(source, CONFIGS["llama"] | {"vocab_size": VOCAB_SIZE})
+    answer = {"role": "assistant", "content": "Low. " * 400}
+    text_records = [{"messages": [MESSAGES[0], answer]}] * 40
+    records = [*text_records, {"messages": MESSAGES}, *text_records]
+    (tmp_path / "chats.jsonl").write_text("\n".join(map(json.dumps, records)))
+    options = PrepareOptions(tokenizer=str(source), format="chat", held_out_fraction=0)
+    prepare_corpus(list_files([f"{tmp_path}/chats.jsonl"]), tmp_path / "chats", options)
+    chat_format = {
+        "template": BASE_TEMPLATE,
+        "token_variables": {},
+        "stop_tokens": ["<turn>"],
+    }
+    update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat_format)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    assert CALL_END in load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1]

@@ -1,23 +1,11 @@
-"""Open bugs of exports and custom models. docs/known-issues.md has a row for each."""
-
-import json
+"""Open bugs of custom models. docs/known-issues.md has a row for each."""
 
 import numpy as np
 import pytest
 import torch
-import transformers
-from tokenizers import processors
 from torch import nn
 
-from burstmesh.data.files import list_files
-from burstmesh.data.prepare import prepare_corpus
-from burstmesh.data.prepare_state import PrepareOptions
-from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.model.engines import create_engine
-from burstmesh.model.huggingface import separator
-from tests.model import test_export_settings as chats
-from tests.model.test_export import FINE_TUNING, export_run, load_tokenizer_and_stop_ids
-from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run
 
 SCRATCH_BYTES = 32 << 20
@@ -37,41 +25,3 @@ def test_memory_plan_includes_a_custom_stages_numpy_arrays(tmp_path):
     model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_numpy_stages"}
     memory = create_engine(create_run(tmp_path, model=model)).stages[1].memory
     assert memory.unplanned_bytes >= SCRATCH_BYTES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the corpus's ends are sampled")
-def test_export_stops_at_a_rare_stop_token_of_prepare_format_4(tmp_path, monkeypatch):
-    monkeypatch.setattr(separator, "_SAMPLE_TOKENS", 2**15)
-    chats.save_tokenizer(source := tmp_path / "source")
-    save_model(source, CONFIGS["llama"] | {"vocab_size": chats.VOCAB_SIZE})
-    answer = {"role": "assistant", "content": "Low. " * 400}
-    text_records = [{"messages": [chats.MESSAGES[0], answer]}] * 40
-    records = [*text_records, {"messages": chats.MESSAGES}, *text_records]
-    (tmp_path / "chats.jsonl").write_text("\n".join(map(json.dumps, records)))
-    options = PrepareOptions(tokenizer=str(source), format="chat", held_out_fraction=0)
-    prepare_corpus(list_files([f"{tmp_path}/chats.jsonl"]), tmp_path / "chats", options)
-    chat_format = {
-        "template": chats.BASE_TEMPLATE,
-        "token_variables": {},
-        "stop_tokens": ["<turn>"],
-    }
-    chats.update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat_format)
-    run = create_run(tmp_path, model=FINE_TUNING, data={"files": chats.CHAT_FILES})
-    assert chats.CALL_END in load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1]
-
-
-@pytest.mark.skipif(transformers.__version__.startswith("4."), reason="version 4 applies the key")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transformers 5 ignores the key")
-def test_export_of_a_base_with_a_contradictory_add_bos_token_has_its_first_token(tmp_path):
-    save_model(source := tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
-    tokenizer = train_tokenizer(["The barge left the quay."], 270)
-    tokenizer.add_special_tokens(["<unk>", "<s>", "</s>"])
-    tokenizer.model.byte_fallback = True
-    special_tokens = [("<s>", bos_id := tokenizer.token_to_id("<s>"))]
-    tokenizer.post_processor = processors.TemplateProcessing("<s> $A", None, special_tokens)
-    tokenizer.save(str(source / "tokenizer.json"))
-    config = {"tokenizer_class": "LlamaTokenizer", "add_bos_token": False}
-    (source / "tokenizer_config.json").write_text(json.dumps(config))
-    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
-    expected, exported = map(transformers.AutoTokenizer.from_pretrained, (source, output))
-    assert (bos_id in exported.encode("quay")) == (bos_id in expected.encode("quay"))

@@ -1,7 +1,10 @@
 """A new run uses the base and the tokenizer that its config names, or is refused."""
 
 import json
+import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -48,18 +51,27 @@ def test_offline_run_must_know_that_its_base_has_no_adapter(tmp_path):
     run_cli(*arguments, environment=environment)  # A run that has begun resumes.
 
 
+LOAD_MODEL = """
+import transformers
+transformers.AutoTokenizer.from_pretrained("lab/model")
+transformers.AutoModelForCausalLM.from_pretrained("lab/model")
+"""
+
+
 def test_offline_run_starts_from_the_cache_of_transformers(tmp_path):
     save_model(tmp_path / "source", CONFIGS["llama"])
     save_tokenizer(tmp_path / "source")
-    file_names = ["config.json", "model.safetensors", "tokenizer.json"]
-    environment = write_offline_cache(tmp_path, file_names)
+    (tmp_path / "source/tokenizer_config.json").write_text("{}")
+    with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
+        environment = os.environ | environment | {"HF_HUB_OFFLINE": "0"}
+        subprocess.run([sys.executable, "-c", LOAD_MODEL], env=environment, check=True)
     arguments = (
         write_run(tmp_path, model=HUB_MODEL),
         *REFERENCE_OPTIONS,
         "--dir",
         tmp_path / "run",
     )
-    result = run_cli("reference", *arguments, environment=environment)
+    result = run_cli("reference", *arguments, environment=environment | {"HF_HUB_OFFLINE": "1"})
     assert "The run starts from the cached weights alone" in result.stderr
 
 
@@ -155,12 +167,7 @@ def test_space_at_the_start_of_a_text_is_compared(is_equal):
     assert (describe_tokenizer_difference(first, second) is None) == is_equal
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="this cache equals that of a repository without an adapter",
-)
-def test_adapter_that_the_cache_of_transformers_omits_is_refused(tmp_path):
+def test_adapter_that_a_partial_cache_omits_is_refused(tmp_path):
     save_model(tmp_path / "source", CONFIGS["llama"])
     save_tokenizer(tmp_path / "source")
     (tmp_path / "source/adapter_config.json").write_text("{}")
@@ -168,4 +175,8 @@ def test_adapter_that_the_cache_of_transformers_omits_is_refused(tmp_path):
     environment = write_offline_cache(tmp_path, file_names)
     options = (*REFERENCE_OPTIONS, "--dir", tmp_path / "run")
     path = write_run(tmp_path, model=HUB_MODEL)
-    run_cli("reference", path, *options, environment=environment, expected_status=2)
+    result = run_cli("reference", path, *options, environment=environment, expected_status=2)
+    assert "to their directory in the cache's snapshots/" in result.stderr
+    (snapshot,) = tmp_path.glob("cache/*/snapshots/*")
+    path = write_run(tmp_path, model=FINE_TUNING | {"init_from": str(snapshot)})
+    run_cli("reference", path, *options, environment=environment)

@@ -22,6 +22,8 @@ CONFIG_FILE_NAME = "config.json"
 ExportDtype = Literal["float32", "bfloat16"]
 WEIGHTS_FILE_NAME = "model.safetensors"
 TOKENIZER_FILE_NAME = "tokenizer.json"
+VERSION_5_TOKENIZER_FILE_NAME = "tokenizer.5.0.0.json"
+"""From that version on, transformers prefers it if `fast_tokenizer_files` names it."""
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
 SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
 GENERATION_CONFIG_FILE_NAME = "generation_config.json"
@@ -120,8 +122,11 @@ def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
             file_names = _list_cached_files(source, [_ADAPTER_FILE_NAME])
         except InputError:
             message = f"cannot check model.init_from for an adapter: {error}"
-            if needs_listing and not _has_offline_tokenizer(source):
-                raise InputError(message) from error
+            if needs_listing and not _has_offline_transformers_cache(source):
+                raise InputError(
+                    f"{message}. To start from the cached weights alone, set model.init_from to "
+                    "their directory in the cache's snapshots/"
+                ) from error
             if needs_listing:
                 logger.warning("%s. The run starts from the cached weights alone", message)
     if _ADAPTER_FILE_NAME in file_names:
@@ -130,11 +135,18 @@ def check_adapter_is_absent(source: str, needs_listing: bool) -> None:
         )
 
 
-def _has_offline_tokenizer(source: str) -> bool:
-    """`from_pretrained` leaves such a cache, and has loaded the weights without an adapter."""
+def _has_offline_transformers_cache(source: str) -> bool:
+    """Return whether `from_pretrained` has loaded the model and its tokenizer into the cache.
+
+    It requests the generation config after the weights, and caches any adapter that it applies.
+    """
     from huggingface_hub import constants
 
-    return constants.HF_HUB_OFFLINE and isinstance(_inspect_cache(source)[TOKENIZER_FILE_NAME], str)
+    if not constants.HF_HUB_OFFLINE:
+        return False
+    entries = _inspect_cache(source)
+    has_tokenizer = isinstance(entries[TOKENIZER_FILE_NAME], str)
+    return has_tokenizer and entries[GENERATION_CONFIG_FILE_NAME] is not None
 
 
 def select_chat_templates(file_names: Iterable[str]) -> list[str]:
@@ -147,7 +159,8 @@ def select_chat_templates(file_names: Iterable[str]) -> list[str]:
 
 
 def select_export_files(names: set[str]) -> set[str]:
-    return names & {*_SETTINGS_FILE_NAMES, *VOCABULARY_FILE_NAMES, *select_chat_templates(names)}
+    tokenizer_names = (*VOCABULARY_FILE_NAMES, VERSION_5_TOKENIZER_FILE_NAME)
+    return names & {*_SETTINGS_FILE_NAMES, *tokenizer_names, *select_chat_templates(names)}
 
 
 def cache_export_files(source: str) -> None:

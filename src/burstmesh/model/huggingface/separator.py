@@ -5,11 +5,10 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
@@ -60,14 +59,16 @@ def describe_source(
 ) -> SourceFormat:
     """`corpora` are the prepared ones among the `files` of a source."""
     answer_stop_ids: list[int] = []
-    chat_format, sampled_ids = None, []
+    chat_format, sampled_ids, unscanned_tokenizer = None, [], None
     for corpus in corpora:
         if chat := corpus.chat_format:
             chat_format = chat if chat.template or chat.tool_template else chat_format
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
             answer_stop_ids[:0] = [index for index in ids if index is not None]
             if not chat.stop_ids:  # Up to version 4, `prepare` tried only an answer of text.
-                answer_stop_ids += _sample_answer_stop_ids(files, run, corpus.tokenizer)
+                unscanned_tokenizer = corpus.tokenizer
+    if unscanned_tokenizer:
+        answer_stop_ids += _scan_answer_stop_ids(files, run, unscanned_tokenizer)
     if has_special_tokens := any(corpus.has_special_tokens for corpus in corpora):
         added_ids = {i for corpus in corpora for i in corpus.tokenizer.get_added_tokens_decoder()}
         sampled_ids = sorted(added_ids.intersection(_count_tokens(files, run)))
@@ -273,33 +274,32 @@ def _get_separator_id(tokenizer: Tokenizer, eos_token: str | None) -> int:
     return cast(int, tokenizer.token_to_id(select_separator(tokenizer, eos_token)))
 
 
-def _read_samples(
-    files: Sequence[File], run: RunConfig
-) -> Iterator[tuple[File, int, NDArray[Any]]]:
-    """Yield the ids at the start of the first file and at the end of the last, and their offset."""
+def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
+    """Count the ids at the start of the first file and at the end of the last."""
+    samples = []
     for file, is_last in ((files[0], False), (files[-1], True)):
         array = describe_tokens(file, run.data.dtype)
         start = max(0, array.token_count - _SAMPLE_TOKENS) if is_last else 0
-        content = read_blocks(file, array, start, _SAMPLE_TOKENS)
-        yield file, start, np.frombuffer(content, array.dtype)
-
-
-def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
-    samples = [sample for *_, sample in _read_samples(files, run)]
+        samples.append(np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype))
     ids, counts = np.unique(np.concatenate(samples), return_counts=True)
     return dict(zip(ids.tolist(), counts.tolist(), strict=True))
 
 
-def _sample_answer_stop_ids(
-    files: Sequence[File], run: RunConfig, tokenizer: Tokenizer
-) -> list[int]:
+def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
     """Return the special tokens that are the last target of an answer, and never another one."""
     last_ids, inner_ids = set[int](), set[int]()
-    for file, start, ids in _read_samples(files, run):
-        if mask_file := find_companion(file, MASK_SUFFIX):
-            is_target = np.frombuffer(mask_file.read_range(start, ids.size), np.uint8) != 0
-            last_ids.update(ids[:-1][is_target[:-1] & ~is_target[1:]].tolist())
-            inner_ids.update(ids[:-1][is_target[:-1] & is_target[1:]].tolist())
+    for file in files:
+        if not (mask_file := find_companion(file, MASK_SUFFIX)):
+            continue
+        array = describe_tokens(file, run.data.dtype)
+        for start in range(0, array.token_count, _SAMPLE_TOKENS):
+            ids = np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype)
+            mask = mask_file.read_range(start, min(ids.size + 1, array.token_count - start))
+            is_target = np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
+            last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
+            inner_ids.update(
+                np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist()
+            )
     added_tokens = tokenizer.get_added_tokens_decoder()
     return [
         i for i in sorted(last_ids - inner_ids) if i in added_tokens and added_tokens[i].special
