@@ -45,13 +45,13 @@ Every job of an array trains it, so reading 2 TB in each was no option: above 4 
 ## Unwritten token files
 
 Recording the longest run during the scan would miss every reused manifest. A constant block has a known hash, so the check reads the hash
-table and each file's end. It misses a hole that covers no whole block, unless it is in the last 65,536 tokens; a second read of every token would find it, and was not tried. Other ids than 0 must fill a
+table and each file's end. For [shorter holes](bugs/short-hole-in-token-file-is-accepted.md), a new manifest also has that run. Other ids than 0 must fill a
 tenth of the blocks, because one degenerate web page must not block a corpus. Skipping the zeros instead would train on a fraction of the data.
 
 ## Files that are no data
 
 Omitting names that start with `_`, as pyarrow does, would silently drop `__init__.py` and `_posts/`, and would need a third version of the listing.
-A refusal needs neither. A README beside Parquet files is still one document; its refusal was not tried. tests/data/test_open_bugs.py has both open cases.
+A refusal needs neither. [A README beside Parquet files](bugs/readme-beside-records-is-a-document.md) is refused too.
 
 ## HTTP indices
 

@@ -11,11 +11,12 @@
   continues it. A write whose staged file has vanished counts if the target is equal. A tokenizer.json
   without a state is trained again and compared. A lock was rejected: cluster file systems may lack it or
   keep it local, and a paused job would block its replacement.
-- **Cost:** One more directory fsync for each file. Without hard links, `RENAME_NOREPLACE` is used, and without
-  both, the test and the rename remain two steps. A slower equal command can still replace the final state within one system call's window; if it is
+- **Cost:** One more directory fsync for each file. Without hard links, `RENAME_NOREPLACE` is used.
+  A slower equal command can still replace the final state within one system call's window; if it is
   then killed, the corpus reads as unfinished, and resumes.
 - **Test:** `test_prepare_output.py`: `test_second_command_may_run_during_any_write`,
   `test_publication_without_hard_links_is_exclusive`, `test_options_of_a_failed_join_are_not_replaced`. `test_prepare_shares.py` again kills jobs that store
   equal chunks.
-- **Still open:** refusing a file system that has neither would end the overwriting; it was not tried.
-  `test_publication_without_hard_links_or_an_exclusive_rename_is_exclusive` is expected to fail.
+- **Second fix:** Without both, a command first compares the other staged files of that name with its own, and stops if one differs. Of two commands, at
+  least one sees the other's file, staged or published. That needs a directory listing that shows other hosts' files. Refusing such file systems would
+  have stopped single commands too. `test_publication_without_hard_links_or_an_exclusive_rename_is_exclusive`.

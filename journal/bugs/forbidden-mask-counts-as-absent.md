@@ -7,3 +7,6 @@
   that forbids absent names, no response tells a forbidden file from an absent one.
 - **Cost.** Two more requests for each optional file that gets 403.
 - **Test.** `test_forbidden_mask_is_an_error`, and `test_server_that_forbids_every_absent_name_has_no_mask` for the other kind of server.
+- **Still open.** The server of that last test sends the same responses as one with a forbidden mask, and datatrove's metadata does not state that a mask
+  exists. So the only fix refuses every `.ds` corpus without masks in a bucket that may not be listed, which is ordinary.
+  `test_forbidden_mask_is_an_error_on_a_server_that_forbids_absent_names` is expected to fail.

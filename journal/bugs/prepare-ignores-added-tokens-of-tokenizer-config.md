@@ -13,7 +13,8 @@
   that file: `test_tokens_that_the_config_only_names_are_added`.
 - **Third find:** A corpus was accepted although its tokenizer lacked ordinary words that the base had added, so text had
   17 ids in it and 8 from the export. Variants add such tokens too, so a new run is refused only if one occurs in the
-  first million tokens of a prepared directory; a rarer one passes:
-  `test_corpus_must_have_the_added_words_of_the_base_that_it_spells`.
-- **Still open:** decoding the whole corpus would find a rarer word; it was not tried.
-  `test_corpus_that_spells_an_added_word_after_its_sample_is_refused` is expected to fail.
+  corpus: `test_corpus_must_have_the_added_words_of_the_base_that_it_spells`.
+- **Failed attempt:** Only the first million tokens were decoded, so a rarer word passed. Now all are searched, and only the pairs of tokens at which a word may
+  begin are decoded. That costs another read of the corpus, if its tokenizer lacks such words. With SmolLM2's tokenizer on Python source, a CPU second
+  searched 39 million tokens for four tags and 86 million for one word, but decoded 2.5 million.
+  `test_corpus_that_spells_an_added_word_after_its_sample_is_refused`, `test_word_search_finds_what_the_decoded_text_has`.

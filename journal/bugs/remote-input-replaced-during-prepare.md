@@ -13,12 +13,12 @@
   bytes and different ETags failed every command; now a remote file whose revision alone differs is read again
   and compared. The Hub's comparison is a POST, which a read-only mirror refuses; now its listing is used then.
 - **Cost:** One metadata request for each input, and a second listing for each scan. A new ctime, as from
-  `chmod`, also fails the command, which then resumes. For `--part`, mirrors must agree on the ETag. A
-  change that keeps the size and the revision can be seen only by reading everything twice; for token files,
-  the step that reads the block reports it.
+  `chmod`, also fails the command, which then resumes. For `--part`, mirrors must agree on the ETag. For a token
+  file that keeps its size and revision, the step that reads the block reports the change.
 - **Test:** `test_damaged_inputs.py`: `test_input_that_is_replaced_after_its_listing_is_refused`;
   `test_manifest_changes.py`: `test_file_that_changes_during_the_scan_gives_no_manifest`,
   `test_scan_does_not_resume_for_a_file_without_a_revision`; `test_mirrors.py`;
   `test_http_faults.py`: `test_hub_mirror_without_post_is_read_and_compared`.
-- **Still open:** a second read of every remote input was not tried.
-  `test_remote_input_that_is_replaced_with_equal_size_and_time_is_refused` is expected to fail.
+- **Second fix:** An input that kept its size and revision still gave a mixture. Unless the revision is an object store's, every range is now read again and
+  compared. The jobs of an array store the hashes of their ranges, and the last one compares them all. That doubles the download of such inputs; the time
+  is not measured. `test_remote_input_that_is_replaced_with_equal_size_and_time_is_refused`, `test_remote_input_that_is_replaced_between_two_jobs_is_refused`.

@@ -14,9 +14,10 @@
   It also made a stored run whose tokenizers differ on rare texts refuse every new source, and `export`. Now a new
   source may equal any of the run's tokenizers, and `export` gives its tokenizer the corpus's rules.
 - **Third fix:** Every probe began with a letter, so a space at the start of a text was not compared. The probes now start with each fragment.
+- **Fourth fix:** Equal vocabularies with other merges passed. A copy of the corpus's tokenizer now gets the merges of merges.txt, and is probed too.
 - **Cost:** About 0.6 s for 50,000 tokens, if the descriptions differ. t5-small and flan-t5-small now count
-  as different, because of a trailing space. So do variants that differ in a leading space. The
-  rules of a tokenizer without a tokenizer.json are not compared.
+  as different, because of a trailing space. So do variants that differ in a leading space. Without
+  a tokenizer.json, the normalizer and the pre-tokenizer are those of a class of transformers, and are not compared.
 - **Test:** `test_tokenizer_sources.py`: `test_rules_are_compared_by_their_effect`,
   `test_vocabulary_without_a_tokenizer_json_is_compared`; `test_tokenizer_variants.py`;
-  `test_space_at_the_start_of_a_text_is_compared`.
+  `test_space_at_the_start_of_a_text_is_compared`, `test_merges_of_a_tokenizer_without_a_tokenizer_json_are_compared`.

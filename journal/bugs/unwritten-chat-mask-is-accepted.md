@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model).
 - **Symptom.** A preallocating copy of a `.loss` file stopped after a tenth. A new run accepted it, and 3,570 of 4,000 conversations had no target.
 - **Cause.** The check asked for one target in all masks together.
-- **Fix.** A new run or source needs a target in each conversation. A hole within one conversation that leaves it a target still passes.
-- **Rejected.** The hash in `prepare.json` is exact, but a lab may copy the token files without that file.
-- **Cost.** The masks of a new chat source, a byte for each token, are read once more. Not measured.
-- **Test.** `test_conversation_without_a_target_is_refused`.
+- **Fix.** A new run or source needs a target in each conversation. A mask must also have the hash that a `prepare.json` beside it records.
+- **Still open.** In a copy without that file, a hole that leaves its conversation a target equals a prompt.
+- **Cost.** The masks of a new chat source, a byte for each token, are read twice more. A mask that was edited on purpose needs its hash removed. Not measured.
+- **Test.** `test_conversation_without_a_target_is_refused`, `test_mask_with_a_hole_within_a_conversation_is_refused`.

@@ -286,6 +286,12 @@ def test_changed_or_missing_mask_is_refused(suffix):
     with pytest.raises(InputError, match=f"{suffix} does not match"):
         open_chats()[1].streams[0].verify_files()
     Path("manifest.bin").unlink()
+    if suffix == "loss":
+        with pytest.raises(InputError, match=r'set its hash in prepare\.json to ""'):
+            open_chats()
+        state = json.loads(Path("chats/prepare.json").read_text())
+        state["parts"][0]["file_hashes"][path.name] = ""
+        Path("chats/prepare.json").write_text(json.dumps(state))
     assert open_chats()[1].digest != digest
     path.unlink()
     with pytest.raises(InputError, match=f"{suffix} is missing"):

@@ -16,7 +16,11 @@ import zstandard
 
 from burstmesh.data import compression, files, remote
 from burstmesh.data.files import list_files
+from burstmesh.data.prepare import prepare_corpus, prepare_share
+from burstmesh.data.prepare_shares import Share
+from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.text import TextOptions, read_passages
+from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.errors import InputError
 from tests.support.http_server import serve_directory
 
@@ -148,3 +152,35 @@ def test_input_that_is_replaced_after_its_listing_is_refused(
         os.replace(tmp_path / "new", tmp_path / "a.jsonl")
         with pytest.raises(InputError, match=r"a\.jsonl.* has changed"):
             list(passages)
+
+
+def test_remote_input_that_is_replaced_with_equal_size_and_time_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "_REMOTE_BUFFER_BYTES", 2**14)
+    for name, documents in {"a.jsonl": DOCUMENTS, "new": DOCUMENTS[::-1]}.items():
+        (tmp_path / name).write_bytes(format_lines(documents))
+        os.utime(tmp_path / name, (1, 1))
+    with serve_directory(tmp_path) as server:
+        passages = read_passages(*list_files([f"{server.url}/a.jsonl"]), OPTIONS)
+        next(passages)
+        os.replace(tmp_path / "new", tmp_path / "a.jsonl")
+        with pytest.raises(InputError, match="has changed"):
+            list(passages)
+
+
+def test_remote_input_that_is_replaced_between_two_jobs_is_refused(tmp_path):
+    train_tokenizer([], 257).save(tokenizer := str(tmp_path / "tokenizer.json"))
+    options = PrepareOptions(tokenizer=tokenizer)
+
+    def run_job(number, documents):
+        (tmp_path / "a.jsonl").write_bytes(format_lines(documents))
+        os.utime(tmp_path / "a.jsonl", (1, 1))
+        inputs = list_files([f"{server.url}/a.jsonl"])
+        return prepare_share(inputs, tmp_path / "array", options, Share(number, 2))
+
+    with serve_directory(tmp_path) as server:
+        run_job(1, DOCUMENTS)
+        with pytest.raises(InputError, match="has changed since part 1 read it"):
+            run_job(2, DOCUMENTS[::-1])
+        state = run_job(1, DOCUMENTS[::-1])
+    expected = prepare_corpus(list_files([f"{tmp_path}/a.jsonl"]), tmp_path / "single", options)
+    assert state.parts == expected.parts

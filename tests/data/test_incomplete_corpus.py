@@ -6,7 +6,7 @@ import struct
 import numpy as np
 import pytest
 
-from burstmesh.data import prepare, prepare_batches, prepare_output
+from burstmesh.data import manifest, prepare, prepare_batches, prepare_output
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare_shares import Share
@@ -129,3 +129,45 @@ def test_tokenizer_of_a_linked_corpus_is_compared(tmp_path, is_content_addressed
             (tmp_path / "links" / path.name).symlink_to(path)
     with pytest.raises(InputError, match="have different tokenizers"):
         open_tokens(tmp_path, "links/train-*.npy", tokenizer="./other.json")
+
+
+def test_mask_with_a_hole_within_a_conversation_is_refused(tmp_path):
+    record = {"prompt": "Question?", "completion": " Answer." * 100}
+    (tmp_path / "chats.jsonl").write_text(json.dumps(record))
+    train_tokenizer(["Question Answer"], 260).save(tokenizer := str(tmp_path / "tokenizer.json"))
+    options = PrepareOptions(tokenizer=tokenizer, format="chat", held_out_fraction=0)
+    prepare.prepare_corpus(list_files([f"{tmp_path}/chats.jsonl"]), tmp_path / "chats", options)
+    mask = np.fromfile(path := tmp_path / "chats/train-000000.npy.loss", np.uint8)
+    mask[np.flatnonzero(mask)[10:-10]] = 0
+    mask.tofile(path)
+    with pytest.raises(InputError, match=r"npy\.loss"):
+        open_tokens(tmp_path, "chats/train-*.npy")
+
+
+@pytest.mark.parametrize(("start", "length"), [(100_000, 20_000), (2**17 - 4000, 8193)])
+def test_hole_of_zeros_that_covers_no_whole_block_is_refused(tmp_path, monkeypatch, start, length):
+    monkeypatch.setattr(manifest, "_SEGMENT_TOKENS", 2**17)
+    tokens = generate_tokens(500_000, 101).astype(np.uint16) + 1
+    tokens[start : start + 8192] = 0
+    np.save(tmp_path / "a.npy", tokens)
+    open_tokens(tmp_path, "a.npy")
+    tokens[start : start + length] = 0
+    np.save(tmp_path / "a.npy", tokens)
+    np.save(tmp_path / "b.npy", np.full(1000, 300))
+    with pytest.raises(InputError, match="token id 300"):  # The next scan resumes.
+        open_tokens(tmp_path, "a.npy", "b.npy")
+    with pytest.raises(InputError, match=r"a\.npy has a run of"):
+        open_tokens(tmp_path, "a.npy")
+
+
+def test_hole_of_one_sector_in_a_prepared_file_is_refused(tmp_path):
+    (tmp_path / "a.txt").write_text("Barge left. " * 200 + "<|endoftext|>" * 300 + "Barge")
+    train_tokenizer([], 257).save(tokenizer := str(tmp_path / "tokenizer.json"))
+    options = PrepareOptions(tokenizer=tokenizer, held_out_fraction=0, keep_special_tokens=True)
+    prepare.prepare_corpus(list_files([f"{tmp_path}/a.txt"]), tmp_path / "text", options)
+    tokens = np.load(tmp_path / "text/train-000000.npy", "r+")
+    assert np.count_nonzero(tokens == 0) > 300
+    open_tokens(tmp_path, "text/train-*.npy")
+    tokens[192:448] = 0
+    with pytest.raises(InputError, match=r"000000\.npy differs from the file that its prepare"):
+        open_tokens(tmp_path, "text/train-*.npy")

@@ -1,5 +1,7 @@
 """No part of an input is omitted because a footer, a link, a response or a size misleads."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pyarrow
 import pyarrow.parquet
@@ -94,3 +96,16 @@ def test_empty_bare_file_among_others_is_refused_unless_the_run_has_begun(tmp_pa
     with pytest.raises(InputError, match=r"b\.bin is truncated: it has 0 bytes"):
         open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
     assert open_corpus(run, tmp_path / "manifest.bin").streams[0].token_count == 1000
+
+
+@pytest.mark.parametrize(
+    ("names", "is_refused"),
+    [("a.parquet b.py", True), ("a.jsonl.gz", True), ("a.md", False), ("a.json b.py", False)],
+)
+def test_readme_beside_parquet_files_is_refused(tmp_path, names, is_refused):
+    for name in ("README.md", *names.split()):
+        (tmp_path / name).write_text("# Dataset card")
+    output = tmp_path / "output"
+    with pytest.raises(InputError, match=r"README\.md") if is_refused else nullcontext():
+        list_inputs([str(tmp_path)], output)
+    assert list_inputs(list(map(str, tmp_path.iterdir())), output).files

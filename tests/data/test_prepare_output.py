@@ -1,9 +1,12 @@
 """Commands that share an output directory, and the inputs and the separator that it records."""
 
+import ctypes
 import errno
 import json
 import os
+from contextlib import suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,7 +16,7 @@ from burstmesh.data import prepare, prepare_batches, prepare_output
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare_shares import Share
 from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
-from burstmesh.data.staged_files import link_if_absent
+from burstmesh.data.staged_files import get_staging_path, link_if_absent
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
 from tests.support.held_out_split import assert_documents
@@ -196,3 +199,28 @@ def test_directory_may_be_named_beside_a_pattern_that_matches_it():
         inputs = (first_input, "inputs/b", "inputs/a")
         run_cli("prepare", *inputs, "--tokenizer", "source.json", "--output", output)
     assert read_output("quoted") == read_output("expected")
+
+
+@pytest.mark.parametrize("second_content", ["first", "second"])
+def test_publication_without_hard_links_or_an_exclusive_rename_is_exclusive(
+    monkeypatch, second_content
+):
+    path, rename, results = Path("published"), Path.replace, []
+
+    def publish_file(content):
+        (staging_path := get_staging_path(path)).write_text(content)
+        with suppress(InputError):
+            results.append(link_if_absent(staging_path, path) and content)
+
+    def rename_after_second_command(source, target):
+        monkeypatch.setattr(Path, "replace", rename)
+        publish_file(second_content)
+        return rename(source, target)
+
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EPERM, "no hard links")))
+    monkeypatch.setattr(ctypes, "CDLL", lambda _: Mock(renameat2=lambda *_: -1))
+    monkeypatch.setattr(Path, "replace", rename_after_second_command)
+    publish_file("first")
+    publish_file("third")
+    assert results == ["first"] * (1 + (second_content == "first")) + [False]
+    assert path.read_text() == "first"

@@ -1,18 +1,21 @@
 """Tokenizers that differ only in their rules, or that are not wholly in a tokenizer.json."""
 
 import json
+import random
 from contextlib import nullcontext
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from tokenizers import Regex, Tokenizer, normalizers, pre_tokenizers
+from tokenizers import Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, trainers
 
+from burstmesh.data import checks
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import describe_tokenizer_difference, load_tokenizer, train_tokenizer
+from burstmesh.data.word_search import WordSearch
 from burstmesh.errors import InputError
 from tests.support.runs import create_run
 
@@ -141,3 +144,59 @@ def test_token_that_only_the_config_names_is_no_separator(tmp_path, eos_token):
     config = {"eos_token": eos_token, "unk_token": "<|endoftext|>"}
     (source / "tokenizer_config.json").write_text(json.dumps(config))
     assert prepare_text(tmp_path, TEXT, source)[-1] == 0
+
+
+def open_new_corpus(directory, pattern, init_from=None, **data):
+    data = {"files": [pattern], "dtype": None, **data}
+    run = create_run(directory, model={"vocab_size": 300}, data=data)
+    run = replace(run, model=replace(run.model, init_from=init_from))
+    return open_corpus(run, directory / "manifest.bin", is_new_run=True)
+
+
+def test_corpus_that_spells_an_added_word_after_its_sample_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(checks, "_SAMPLE_TOKENS", 2**15)
+    (tokenizer := train_tokenizer([TEXT], 280)).save(str(tmp_path / "source.json"))
+    prepare_text(tmp_path, f"{TEXT * 200}Hafenamt", tmp_path / "source.json")
+    (base := tmp_path / "base").mkdir()
+    tokenizer.add_tokens(["Hafenamt"])
+    tokenizer.save(str(base / "tokenizer.json"))
+    with pytest.raises(InputError, match="only the model's has a token for 'Hafenamt'"):
+        open_new_corpus(tmp_path, "output/train-*", init_from=str(base))
+
+
+def test_merges_of_a_tokenizer_without_a_tokenizer_json_are_compared(tmp_path):
+    (tokenizer := train_tokenizer([TEXT], 280)).save(str(tmp_path / "source.json"))
+    prepare_text(tmp_path, TEXT, tmp_path / "source.json")
+    (base := tmp_path / "base").mkdir()
+    tokenizer.model.save(str(base))
+    open_new_corpus(tmp_path, "output/train-*", tokenizer="base")
+    merges = (base / "merges.txt").read_text().splitlines(keepends=True)
+    (base / "merges.txt").write_text("".join(merges[:-10]))
+    with pytest.raises(InputError, match="have different tokenizers"):
+        open_new_corpus(tmp_path, "output/train-*", tokenizer="base")
+
+
+@pytest.mark.parametrize("is_byte_level", [False, True])
+def test_word_search_finds_what_the_decoded_text_has(is_byte_level):
+    generator = random.Random(0)
+
+    def generate_text(length):
+        return "".join(generator.choices("abc #<é字", k=length))
+
+    texts = [generate_text(2000)]
+    tokenizer = train_tokenizer(texts, 300)
+    if not is_byte_level:
+        tokenizer = Tokenizer(models.BPE())
+        tokenizer.pre_tokenizer, tokenizer.decoder = (
+            pre_tokenizers.Metaspace(),
+            decoders.Metaspace(),
+        )
+        tokenizer.train_from_iterator(
+            texts, trainers.BpeTrainer(vocab_size=60, show_progress=False)
+        )
+    results = set()
+    for _ in range(300):
+        word, ids = generate_text(generator.randint(1, 4)), tokenizer.encode(generate_text(99)).ids
+        results.add(is_present := word in tokenizer.decode(ids))
+        assert bool(WordSearch(tokenizer, [word]).find_word(np.array(ids))) == is_present
+    assert results == {False, True}

@@ -5,6 +5,7 @@ They apply to a new run only. A run that has begun must stay resumable and open 
 
 import logging
 import os
+from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from functools import cache
 from itertools import combinations
@@ -29,6 +30,7 @@ from burstmesh.data.files import (
     list_matches,
 )
 from burstmesh.data.formats import (
+    TokenArray,
     describe_tokens,
     is_token_file,
     read_tokenizer_name,
@@ -38,6 +40,7 @@ from burstmesh.data.manifest import Manifest, Split, read_blocks
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
+from burstmesh.data.progress import show_progress
 from burstmesh.data.separators import needs_prepared_separators
 from burstmesh.data.stream import TokenStream
 from burstmesh.data.tokenizer import (
@@ -45,7 +48,12 @@ from burstmesh.data.tokenizer import (
     is_tokenizer_file,
     load_tokenizer,
 )
-from burstmesh.data.tokenizer_comparison import describe_vocabulary_difference, read_vocabulary
+from burstmesh.data.tokenizer_comparison import (
+    Vocabulary,
+    describe_vocabulary_difference,
+    read_vocabulary,
+)
+from burstmesh.data.word_search import WordSearch
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -149,7 +157,7 @@ def _check_tokenizers(
     accepted_named, new_named = _load_named_tokenizers(files, accepted_files, has_others)
     accepted, new = accepted | accepted_named, new | new_named
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
-    vocabularies: dict[str, dict[int, str]] = {}
+    vocabularies: dict[str, Vocabulary] = {}
     configured: dict[str, Tokenizer] = {}
     for key, source in sources.items():
         if source and (new or (all(sources.values()) and not accepted_files)):
@@ -196,23 +204,45 @@ def _check_tokenizers(
 def _check_added_words(run: RunConfig, name: str, base: Tokenizer, files: Sequence[File]) -> None:
     """Refuse a corpus that spells an ordinary added token of `base` with other ids.
 
-    Variants of a tokenizer add such tokens too, so they count only if a corpus's start has them.
+    Variants of a tokenizer add such tokens too, so they count only if a corpus has them.
     """
     words = [t.content for t in base.get_added_tokens_decoder().values() if not t.special]
-    first_files = {os.path.dirname(file.location): file for file in reversed(files) if words}
-    for file in first_files.values():
-        for corpus in find_prepared_corpora([file]):
+    directory_files = defaultdict[str, list[File]](list)
+    for file in files if words else ():
+        directory_files[os.path.dirname(file.location)].append(file)
+    for corpus_files in directory_files.values():
+        for corpus in find_prepared_corpora(corpus_files[:1]):
             if not (missing := [w for w in words if corpus.tokenizer.token_to_id(w) is None]):
                 continue
-            array = describe_tokens(file, run.data.dtype)
-            ids = np.frombuffer(read_blocks(file, array, 0, _SAMPLE_TOKENS), array.dtype)
-            text = corpus.tokenizer.decode(ids.tolist(), skip_special_tokens=False)
-            if word := next((word for word in missing if word in text), None):
+            if match := _find_word(run, corpus_files, WordSearch(corpus.tokenizer, missing)):
                 raise InputError(
                     f"the corpus in {corpus.location} and {name} have different tokenizers: only "
-                    f"the model's has a token for {word!r}, which occurs in {file.name}; "
+                    f"the model's has a token for {match[0]!r}, which occurs in {match[1].name}; "
                     "prepare the corpus with the model's tokenizer"
                 )
+
+
+def _find_word(
+    run: RunConfig, files: Sequence[File], search: WordSearch
+) -> tuple[str, File] | None:
+    def search_piece(piece: tuple[File, TokenArray, int]) -> tuple[str | None, File, int]:
+        file, array, start = piece
+        content = read_blocks(file, array, start, _SAMPLE_TOKENS + search.max_token_count)
+        return search.find_word(np.frombuffer(content, array.dtype)), file, len(content)
+
+    pieces = (
+        (file, array, start)
+        for file in files
+        for array in [describe_tokens(file, run.data.dtype)]
+        for start in range(0, array.token_count, _SAMPLE_TOKENS)
+    )
+    with show_progress("Searching for added tokens", sum(f.size for f in files)) as add_progress:
+        # The tokenizer's native code must not be running when the interpreter exits.
+        for word, file, byte_count in map_in_threads(search_piece, pieces, 8, is_daemon=False):
+            if word:
+                return word, file
+            add_progress(byte_count)
+    return None
 
 
 def _load_corpus_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:
@@ -258,9 +288,7 @@ def _load_named_tokenizers(
     return accepted, new
 
 
-def _load_configured_tokenizer(
-    source: str, needs_listing: bool
-) -> Tokenizer | dict[int, str] | None:
+def _load_configured_tokenizer(source: str, needs_listing: bool) -> Tokenizer | Vocabulary | None:
     """Return only the vocabulary if `source` has no tokenizer.json, and None if it has neither."""
     try:
         return load_tokenizer(source)

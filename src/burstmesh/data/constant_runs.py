@@ -4,8 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.data.files import File
-from burstmesh.data.formats import TokenArray
-from burstmesh.data.manifest import BLOCK_TOKENS, hash_blocks, read_blocks
+from burstmesh.data.manifest import BLOCK_TOKENS, FileEntry, hash_blocks, read_blocks
 from burstmesh.errors import InputError
 
 _TAIL_TOKENS = 2 * BLOCK_TOKENS
@@ -14,11 +13,13 @@ _MAX_CONSTANT_FRACTION = 0.1
 """Of a file, for an id other than 0. A crawl has documents that repeat one character."""
 
 
-def check_constant_runs(file: File, array: TokenArray, hashes: bytes, context_length: int) -> None:
+def check_constant_runs(file: File, entry: FileEntry, hashes: bytes, context_length: int) -> None:
     """Refuse runs of one id that are too long to be padding. `hashes` are those of the blocks.
 
-    The hashes show the runs that fill a block, so only the end of the file is read again.
+    The hashes show the runs that fill a block, so only the end of the file and its longest run of
+    zeros are read again.
     """
+    array = entry.array
     # In a small file, a shorter run is already most of the tokens.
     limit = _MAX_PADDING_TOKENS // (1 if array.token_count > 2 * _MAX_PADDING_TOKENS else 2)
     if array.token_count <= (limit := max(limit, context_length)):
@@ -48,6 +49,14 @@ def check_constant_runs(file: File, array: TokenArray, hashes: bytes, context_le
     for index in np.flatnonzero(lengths > limit):
         if (token := tail[starts[index]]) == 0 or index == len(starts) - 1:
             raise describe_run(token, offset + starts[index], lengths[index])
+
+    # The scan divides a run that crosses a boundary of its segments.
+    if entry.zero_run[0] > limit // 2:
+        offset = max(entry.zero_run[1] - limit, 0)
+        tokens = np.frombuffer(read_blocks(file, array, offset, 2 * limit + 1), array.dtype)
+        for start, length in zip(*_find_runs(tokens), strict=True):
+            if length > limit and tokens[start] == 0:
+                raise describe_run(0, offset + start, length)
 
 
 def _find_runs(values: NDArray[np.integer]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

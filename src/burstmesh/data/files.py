@@ -6,7 +6,7 @@ import os
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeAlias
 from urllib.parse import quote
 
 from blake3 import blake3
@@ -30,6 +30,11 @@ FILE_LIST_SUFFIX = ".filelist"
 _REMOTE_BUFFER_BYTES = 2**22
 _VERSION_SAMPLE_BYTES = 2**13
 _REVISION_KEYS = ("ETag", "etag", "blob_id", "Last-Modified", "LastModified", "mtime")
+_OBJECT_STORE_PREFIXES = ("hf://", "s3://", "gs://", "gcs://", "az://", "abfs://")
+"""Their revisions change with the content. Other servers derive them from a time."""
+
+RangeHash: TypeAlias = tuple[int, int, bytes]
+"""An offset, a length, and the hash of those bytes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +51,8 @@ class File:
 
     False if several readers divide the file.
     """
+    defer_verification: Callable[[list[RangeHash]], None] | None = None
+    """It receives the ranges that `open` would read again, to verify them after all readers."""
 
     @property
     def name(self) -> str:
@@ -77,6 +84,14 @@ class File:
                 self._check_current_version(reader)  # A change explains a malformed record.
                 raise
         self._check_current_version(reader)
+        if self.filesystem and not self.location.startswith(_OBJECT_STORE_PREFIXES):
+            if self.defer_verification:
+                self.defer_verification(reader.range_hashes)
+            elif len(reader.range_hashes) > 1 and not reader.verify_ranges():
+                raise UnavailableError(
+                    f"{self.location} has changed while it was read: a second read gave other "
+                    "bytes; run the command again"
+                )
 
     def fetch_version_key(self) -> str:
         """Return `revision`, extended so that a later process can tell a replacement by it.
@@ -150,8 +165,9 @@ class _RangeReader(io.RawIOBase):
     def __init__(self, file: File) -> None:
         self._file = file
         self._offset = 0
-        self._range_hashes: list[tuple[int, int, bytes]] = []
-        """The offset, length and hash of each range that has been read."""
+        self.range_hashes: list[RangeHash] = []
+        """Of each range that has been read."""
+        self._is_verified = False
 
     def readable(self) -> bool:
         return True
@@ -168,16 +184,17 @@ class _RangeReader(io.RawIOBase):
         file, offset = self._file, self._offset
         if length := max(min(len(buffer), file.size - offset), 0):
             buffer[:length] = content = self._fetch_range(offset, length)
-            self._range_hashes.append((offset, length, blake3(content).digest()))
+            self.range_hashes.append((offset, length, blake3(content).digest()))
         self._offset += length
         return length
 
     def verify_ranges(self) -> bool:
         """Return whether every range that has been read still has the same content."""
-        return all(
+        self._is_verified = self._is_verified or all(
             blake3(self._fetch_range(offset, length)).digest() == expected_hash
-            for offset, length, expected_hash in self._range_hashes
+            for offset, length, expected_hash in self.range_hashes
         )
+        return self._is_verified
 
     def _fetch_range(self, offset: int, length: int) -> bytes:
         file = self._file

@@ -13,6 +13,7 @@ from fnmatch import fnmatchcase
 from burstmesh.config.locations import is_url
 from burstmesh.data.files import FILE_LIST_SUFFIX, File
 from burstmesh.data.local_glob import check_parents
+from burstmesh.data.text import get_file_format
 from burstmesh.errors import InputError
 
 _TEMPORARY_NAME = re.compile(
@@ -25,6 +26,7 @@ _TABLE_NAME = re.compile(
     r"|_\d+-\d+-\d+_\d{14,17}\.parquet$"
 )
 _BACKUP_SUFFIX = re.compile(r"(~|\.bak|\.orig|\.old)$")
+_CARD_NAME = re.compile(r"^(readme|licen[cs]e)(\.(md|txt|rst))?$", re.IGNORECASE)
 _UNDERSCORE_NAME = re.compile(r"^_[^=]*$")  # "_key=value" is a partition.
 
 
@@ -50,6 +52,8 @@ def check_matches(
             print(f"warning: {message}", file=sys.stderr)
     locations, segments = {file.location for file in files}, pattern.split("/")
     is_job_output = any(file.name == "_SUCCESS" for file in files)
+    formats = {get_file_format(f, None) for f in files if f.size and not _CARD_NAME.match(f.name)}
+    is_data_set = "parquet" in formats or formats == {"jsonl"}
 
     def check_names(file: File, names: Sequence[str], rule: re.Pattern[str], kind: str) -> None:
         for name in filter(rule.search, names):
@@ -67,6 +71,8 @@ def check_matches(
         check_names(file, names, _TABLE_NAME, "a table whose files may hold deleted or old rows")
         if _BACKUP_SUFFIX.sub("", file.location) in locations:
             check_names(file, [file.name], _BACKUP_SUFFIX, "a backup of another match")
+        if is_data_set:
+            check_names(file, [file.name], _CARD_NAME, "the description of a data set")
         if is_job_output or os.path.splitext(file.name)[1] == ".parquet":
             check_names(file, names, _UNDERSCORE_NAME, "files that Spark and pyarrow ignore")
 

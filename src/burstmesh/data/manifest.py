@@ -43,11 +43,13 @@ _HASH_BYTES = 8
 _SEGMENT_TOKENS = 128 * BLOCK_TOKENS
 _MIN_PARALLEL_BYTES = 2**31
 _LOCAL_SCAN_THREADS = 4
+_ZERO_PROBE_STRIDE = 64
+"""A sector of 512 bytes has two probed tokens, also of 32 bits."""
 _PAGE_BYTES = 2**15
 _QUERY_PARAMETER = re.compile(r"\?.|&[\w-]+=")
 _MAGIC = b"burstmesh manifest 1\n"
 _TRAILER = struct.Struct("<Q32s")
-_CACHED_HEADER = struct.Struct("<QQ")
+_CACHED_HEADER = struct.Struct("<4Q")
 _MAX_CACHED_BYTES = _CACHED_HEADER.size + _SEGMENT_TOKENS // BLOCK_TOKENS * _HASH_BYTES
 
 
@@ -63,6 +65,8 @@ class FileEntry(msgspec.Struct, array_like=True):
     """For a loss mask or an index, the entry of its token file."""
     separator_id: int | None = None
     """That of `prepare`, if the run for which the manifest was made needs it."""
+    zero_run: tuple[int, int] = (0, 0)
+    """`_find_zero_run` of the file. It is not part of the digest, and older manifests lack it."""
 
     @property
     def block_count(self) -> int:
@@ -107,6 +111,7 @@ class ScanResult(NamedTuple):
     hashes: bytes
     max_token: int
     byte_count: int
+    zero_run: tuple[int, int] = (0, 0)
 
 
 class _ScanTask(NamedTuple):
@@ -121,9 +126,8 @@ class _ScanTask(NamedTuple):
     @property
     def cache_key(self) -> bytes:
         file = self.file
-        return msgspec.msgpack.encode(
-            (os.fsencode(file.location), file.size, self.version_key, self.entry.array, self.start)
-        )
+        version = (os.fsencode(file.location), file.size, self.version_key)
+        return msgspec.msgpack.encode((_CACHED_HEADER.size, version, self.entry.array, self.start))
 
 
 class Manifest:
@@ -298,7 +302,9 @@ def scan_files(
     with show_progress("Hashing the corpus", total_bytes) as add_progress:
         for index, (task, segment) in enumerate(zip(list_tasks(), segments, strict=True)):
             if cache:
-                header = _CACHED_HEADER.pack(segment.max_token, segment.byte_count)
+                header = _CACHED_HEADER.pack(
+                    segment.max_token, segment.byte_count, *segment.zero_run
+                )
                 cache.write_value(index, task.cache_key, header + segment.hashes)
             yield segment
             add_progress(segment.byte_count)
@@ -307,10 +313,12 @@ def scan_files(
 def _scan_segment(task: _ScanTask) -> ScanResult:
     file_index, file, entry, start, vocab_size, _, cached_value = task
     if cached_value:
-        max_token, byte_count = _CACHED_HEADER.unpack_from(cached_value)
+        max_token, byte_count, length, run_start = _CACHED_HEADER.unpack_from(cached_value)
         check_token(file, entry, max_token, vocab_size)
         hashes = cached_value[_CACHED_HEADER.size :]
-        return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, byte_count)
+        return ScanResult(
+            file_index, start // BLOCK_TOKENS, hashes, max_token, byte_count, (length, run_start)
+        )
     content = read_blocks(file, entry.array, start, _SEGMENT_TOKENS)
     tokens = np.frombuffer(content, entry.array.dtype)
     max_token = int(tokens.max())
@@ -318,7 +326,20 @@ def _scan_segment(task: _ScanTask) -> ScanResult:
     if tokens.dtype.kind == "i":
         check_token(file, entry, int(tokens.min()), vocab_size)
     hashes = hash_blocks(content, entry.array)
-    return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content))
+    zero_run = _find_zero_run(tokens, start) if entry.owner_index is None else (0, 0)
+    return ScanResult(file_index, start // BLOCK_TOKENS, hashes, max_token, len(content), zero_run)
+
+
+def _find_zero_run(tokens: NDArray[np.integer], offset: int) -> tuple[int, int]:
+    """Return the length and the start of the longest run of zeros, if one may fill a sector."""
+    is_zero = tokens[::_ZERO_PROBE_STRIDE] == 0
+    if not (is_zero[:-1] & is_zero[1:]).any():
+        return 0, 0
+    starts, stops = (
+        np.flatnonzero(np.diff(tokens == 0, prepend=False, append=False)).reshape(-1, 2).T
+    )
+    length, start = int((stops - starts).max()), int(starts[(stops - starts).argmax()])
+    return (length, offset + start) if length > _ZERO_PROBE_STRIDE else (0, 0)
 
 
 def describe_files(run: RunConfig, splits: Sequence[Split]) -> tuple[list[File], list[FileEntry]]:
@@ -374,6 +395,7 @@ def build_manifest(run: RunConfig, path: Path, splits: Sequence[Split] = ()) -> 
             entry = entries[index := segment.file_index]
             file_hashes[index] = blake3(file_hashes[index] + segment.hashes).digest()
             entry.max_token = max(entry.max_token, segment.max_token)
+            entry.zero_run = max(entry.zero_run, segment.zero_run)
             yield segment.hashes
         # The hashes of a file that changed during the scan may match neither of its versions.
         current_files = {f.location: f for s in splits for f in list_token_files(s.patterns)}

@@ -6,7 +6,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
 
-from burstmesh.data.files import FILE_LIST_SUFFIX, File
+from blake3 import blake3
+
+from burstmesh.data.files import FILE_LIST_SUFFIX, REQUEST_CONCURRENCY, File
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     TOKEN_FILE_NAME,
@@ -16,6 +19,7 @@ from burstmesh.data.prepare_state import (
 )
 from burstmesh.errors import InputError
 
+_PIECE_BYTES = 2**22
 _REMEDY = "run its prepare command again, or copy the finished directory again"
 
 
@@ -37,6 +41,31 @@ def check_prepared_files(
                     name_patterns[directory].add(name_pattern)
     for directory, directory_files in files.items():
         _check_directory(directory, directory_files, name_patterns[directory], masks_records)
+
+
+def check_prepared_hashes(files: Sequence[File]) -> None:
+    """Refuse those of `files` that differ from what the prepare.json beside them records."""
+    directory_hashes: dict[str, dict[str, str]] = {}
+    for file in files:
+        directory = os.path.dirname(file.location)
+        if TOKEN_FILE_NAME.match(file.name) and directory not in directory_hashes:
+            state_file = file.find_sibling(STATE_FILE_NAME, file.name)
+            parts = read_prepare_state(state_file).parts if state_file else []
+            directory_hashes[directory] = {k: v for p in parts for k, v in p.file_hashes.items()}
+
+    def check_file(file: File) -> None:
+        if expected := directory_hashes.get(os.path.dirname(file.location), {}).get(file.name):
+            hasher = blake3()
+            for offset in range(0, file.size, _PIECE_BYTES):
+                hasher.update(file.read_range(offset, min(_PIECE_BYTES, file.size - offset)))
+            if not hasher.hexdigest().startswith(expected):
+                raise InputError(
+                    f"{file.location} differs from the file that its {STATE_FILE_NAME} describes, "
+                    f"as after an incomplete copy; delete it, and {_REMEDY}. If you edited it, "
+                    f'set its hash in {STATE_FILE_NAME} to ""'
+                )
+
+    list(map_in_threads(check_file, files, REQUEST_CONCURRENCY))
 
 
 def _check_directory(

@@ -7,6 +7,7 @@ A chunk is named by the hash of its text, and an index by the hash of the whole 
 written atomically, and two jobs that write one name write the same content, so jobs need no lock.
 """
 
+import dataclasses
 import os
 from collections.abc import Iterator, Sequence
 from itertools import islice
@@ -15,9 +16,11 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
 from burstmesh.data import prepare_batches
-from burstmesh.data.files import File, report_errors
+from burstmesh.data.files import REQUEST_CONCURRENCY, File, RangeHash, report_errors
+from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
@@ -69,6 +72,8 @@ class _TokenChunk(msgspec.Struct, order=True, array_like=True):
 class _ShareIndex(msgspec.Struct):
     chunks: list[_TokenChunk]
     skipped_record_count: int
+    range_hashes: dict[int, list[RangeHash]] = {}
+    """By the index of each input whose revision does not show a replacement."""
 
 
 class ShareStore:
@@ -94,6 +99,7 @@ class ShareStore:
         plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, settings, inputs, total)))
         # An array has no state until its last job, so the names show which release began it.
         self._prefix = f"v{version}-" if version > 3 else ""
+        self._range_hashes: dict[int, list[RangeHash]] = {}
         self._index_names = [f"{self._prefix}{plan_hash}-{n}.json" for n in range(1, total + 1)]
 
     def write_share(self, share: Share, encoder: PassageEncoder, skips_malformed: bool) -> None:
@@ -110,7 +116,9 @@ class ShareStore:
                     text = join_texts(encode_batches(encoder, batches))
                     with write_atomically(path) as stream:
                         np.savez(stream, tokens=text.tokens, passages=text.passages)
-        index = msgspec.json.encode(_ShareIndex(chunks, reader.skipped_record_count))
+        index = msgspec.json.encode(
+            _ShareIndex(chunks, reader.skipped_record_count, self._range_hashes)
+        )
         replace_file(self._directory / self._index_names[share.number - 1], index)
 
     def find_pending_shares(self) -> PendingShares:
@@ -126,8 +134,33 @@ class ShareStore:
         for path in map(self._directory.joinpath, self._index_names):
             with report_errors(str(path)):
                 indices.append(msgspec.json.decode(path.read_bytes(), type=_ShareIndex))
+        self._verify_ranges(indices)
         chunks = sorted((chunk, n) for n, index in enumerate(indices, 1) for chunk in index.chunks)
         return self._load_chunks(chunks), sum(index.skipped_record_count for index in indices)
+
+    def _verify_ranges(self, indices: Sequence[_ShareIndex]) -> None:
+        """Refuse shares that were read from different versions of an input."""
+        share_numbers = {
+            (file_index, range_hash): number
+            for number, index in enumerate(indices, 1)
+            for file_index, range_hashes in index.range_hashes.items()
+            for range_hash in range_hashes
+        }
+
+        def verify_range(key: tuple[int, RangeHash]) -> None:
+            file, (offset, length, expected_hash) = self._files[key[0]], key[1]
+            if blake3(file.read_range(offset, length)).digest() != expected_hash:
+                raise InputError(
+                    f"{file.location} has changed since part {share_numbers[key]} read it; run "
+                    "that part again"
+                )
+
+        list(map_in_threads(verify_range, share_numbers, REQUEST_CONCURRENCY))
+
+    def _record_ranges(self, file_index: int) -> File:
+        """Return that input, whose ranges then enter this share's index."""
+        record = self._range_hashes.setdefault(file_index, []).extend
+        return dataclasses.replace(self._files[file_index], defer_verification=record)
 
     def _load_chunks(self, chunks: Sequence[tuple[_TokenChunk, int]]) -> Iterator[EncodedText]:
         byte_count = sum(file.size for file in self._files)
@@ -157,7 +190,9 @@ class ShareStore:
                 passage
                 for item in group
                 for passage in reader.read_file(
-                    self._files[item.file_index], item.byte_range, is_counted=not stripe_index
+                    self._record_ranges(item.file_index),
+                    item.byte_range,
+                    is_counted=not stripe_index,
                 )
             )
             chunks = enumerate(group_passages(passages, _CHUNK_CHARACTERS))

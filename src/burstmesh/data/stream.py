@@ -19,7 +19,7 @@ from burstmesh.config.locations import is_url
 from burstmesh.config.run import RunConfig
 from burstmesh.data.constant_runs import check_constant_runs
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
-from burstmesh.data.formats import check_bare_file, check_empty_file, list_token_files
+from burstmesh.data.formats import MASK_SUFFIX, check_bare_file, check_empty_file, list_token_files
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
     Manifest,
@@ -31,6 +31,7 @@ from burstmesh.data.manifest import (
 )
 from burstmesh.data.packing import Packing
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.prepare_checks import check_prepared_hashes
 from burstmesh.data.separators import SEPARATOR_ADVICE
 from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
 from burstmesh.data.stream_masks import StreamMasks
@@ -143,10 +144,16 @@ class TokenStream:
             elif array.format == "empty":
                 check_empty_file(self.files[index], token_suffixes)
             hashes = self._manifest.read_hashes(self._first_file_index + index)
-            check_constant_runs(self.files[index], array, hashes, context_length)
+            check_constant_runs(self.files[index], self._entries[index], hashes, context_length)
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
         self._masks.check_new_stream()
+        # The scan cannot tell a short hole from padding, or any hole in a mask from a prompt.
+        doubtful_files = [
+            f for f, e in zip(self.files, self._entries, strict=True) if e.zero_run[0]
+        ]
+        masks = [f for _, f in self._masks.list_companions() if f.name.endswith(MASK_SUFFIX)]
+        check_prepared_hashes(doubtful_files + masks)
         if self.is_packed and (packing := self._get_packing(context_length)).divided_count:
             logger.warning(
                 "%s: %d of %d conversations exceed model.context_length = %d; each is divided, "

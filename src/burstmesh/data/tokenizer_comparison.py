@@ -3,8 +3,9 @@
 import json
 import random
 import unicodedata
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from itertools import product
+from typing import NamedTuple
 
 from tokenizers import Tokenizer
 
@@ -33,6 +34,13 @@ _PROBE_LENGTH = 64
 _LENGTH_DELIMITED = 2
 _FIXED_BYTES = {1: 8, 5: 4}
 """By the wire type of a Protocol Buffers field."""
+
+
+class Vocabulary(NamedTuple):
+    """What is known of a tokenizer without a tokenizer.json."""
+
+    tokens: dict[int, str]
+    merges: list[list[str]] | None = None
 
 
 def find_distinguishing_text(first: Tokenizer, second: Tokenizer) -> str | None:
@@ -85,30 +93,43 @@ def encode_if_possible(tokenizer: Tokenizer, text: str) -> list[int] | None:
         return None
 
 
-def read_vocabulary(source: str, file_names: set[str]) -> dict[int, str] | None:
+def read_vocabulary(source: str, file_names: set[str]) -> Vocabulary | None:
     """Return the tokens in the vocab.json or the SentencePiece model of `source`, if it has one."""
     if "vocab.json" in file_names:
-        return {index: token for token, index in read_model_json(source, "vocab.json").items()}
+        tokens = {index: token for token, index in read_model_json(source, "vocab.json").items()}
+        if "merges.txt" not in file_names:
+            return Vocabulary(tokens)
+        with report_errors(str(path := fetch_model_file(source, "merges.txt"))):
+            lines = path.read_text("utf-8-sig").split("\n")
+        # Some formats have a count after each pair.
+        pairs = [line.split(" ")[:2] for line in lines if not line.startswith("#version")]
+        return Vocabulary(tokens, [pair for pair in pairs if len(pair) == 2])
     if "tokenizer.model" not in file_names:
         return None
     with report_errors(str(path := fetch_model_file(source, "tokenizer.model"))):
         # Field 1 of a model is its pieces, and that of a piece its text. tiktoken writes text.
         if not (content := path.read_bytes()).startswith(b"\n"):
             return None
-        return dict(
-            enumerate(next(_read_first_fields(p)).decode() for p in _read_first_fields(content))
-        )
+        pieces = (next(_read_first_fields(p)).decode() for p in _read_first_fields(content))
+        return Vocabulary(dict(enumerate(pieces)))
 
 
-def describe_vocabulary_difference(
-    tokenizer: Tokenizer, vocabulary: Mapping[int, str]
-) -> str | None:
+def describe_vocabulary_difference(tokenizer: Tokenizer, vocabulary: Vocabulary) -> str | None:
     """Like `describe_tokenizer_difference`, for the result of `read_vocabulary`."""
     added_ids = tokenizer.get_added_tokens_decoder().keys()
-    for token_id in sorted({*vocabulary, *tokenizer.get_vocab(False).values()} - added_ids):
-        if (token := tokenizer.id_to_token(token_id)) != (other := vocabulary.get(token_id)):
+    for token_id in sorted({*vocabulary.tokens, *tokenizer.get_vocab(False).values()} - added_ids):
+        if (token := tokenizer.id_to_token(token_id)) != (other := vocabulary.tokens.get(token_id)):
             return f"id {token_id} is {token!r} in one and {other!r} in the other"
-    return None
+    content = json.loads(tokenizer.to_str())
+    if vocabulary.merges is None or content["model"]["type"] != "BPE":
+        return None
+    content["model"]["merges"] = vocabulary.merges
+    try:
+        variant = Tokenizer.from_str(json.dumps(content))
+    except Exception as error:  # The library has no exception type of its own.
+        return f"merges.txt does not fit the vocabulary: {error}"
+    text = find_distinguishing_text(tokenizer, variant)
+    return text and f"their merges give different ids to {text[:40]!r}"
 
 
 def _read_first_fields(message: bytes) -> Iterator[bytes]:

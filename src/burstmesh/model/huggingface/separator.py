@@ -18,7 +18,11 @@ from burstmesh.data.formats import MASK_SUFFIX, describe_tokens, find_companion,
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
-from burstmesh.data.tokenizer_comparison import copy_rules, describe_vocabulary_difference
+from burstmesh.data.tokenizer_comparison import (
+    Vocabulary,
+    copy_rules,
+    describe_vocabulary_difference,
+)
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -228,7 +232,7 @@ def iterate_prepared_corpora(run: RunConfig, is_required: bool = False) -> Itera
         raise errors[0]
 
 
-def check_vocabulary(run: RunConfig, vocabulary: dict[int, str]) -> None:
+def check_vocabulary(run: RunConfig, vocabulary: Vocabulary) -> None:
     """Refuse the `vocabulary` of a tokenizer without tokenizer.json if it is not the corpus's."""
     for corpus in iterate_prepared_corpora(run):
         if difference := describe_vocabulary_difference(corpus.tokenizer, vocabulary):
