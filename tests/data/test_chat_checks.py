@@ -48,8 +48,8 @@ def prepare_texts(record, template=None, **options):
     return [decoder.decode(items, False) for items in (ids, np.compress(mask, ids).tolist())]
 
 
-def read_chat_format():
-    return parse_prepare_state(Path("chats/prepare.json").read_bytes(), "").chat_format
+def read_chat_format(directory="chats"):
+    return parse_prepare_state(Path(directory, "prepare.json").read_bytes(), "").chat_format
 
 
 def edit_config(**changes):
@@ -96,6 +96,11 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
             {"messages": [QUESTION, create_call(ARGUMENTS, "I get the tide:")]},
             build_template("{{ m.tool_calls | tojson if m.tool_calls else m.content }}"),
             "omits message 2",
+        ),
+        (
+            {},
+            build_template(preamble="{% if false %}{% generation %}{% endgeneration %}{% endif %}"),
+            "has no tags",
         ),
         ({}, build_template(ending="\n"), "would not learn to stop"),
         (
@@ -304,6 +309,31 @@ def test_token_that_also_ends_the_reasoning_is_no_stop_token():
     _, targets = prepare_texts(record, build_template(body, ending))
     assert targets == "This one.<|end|>Hm.<|end|>This one.<|endoftext|>"
     assert read_chat_format().stop_tokens == ["<|endoftext|>"]
+    prepare_records(
+        [record, {"messages": [QUESTION, ANSWER, QUESTION]}],
+        build_template(body, ending),
+        output="other",
+    )
+    assert read_chat_format("other").stop_tokens == ["<|endoftext|>"]
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        (
+            "{{ m.thinking }}{% generation %}{{ m.content }}<|end|>{% endgeneration %}",
+            "This one.<|end|>" * 2,
+        ),
+        (
+            "{% if loop.last %}{% generation %}{{ m.thinking }}{{ m.content }}<|end|>"
+            "{% endgeneration %}{% else %}{{ m.thinking }}{{ m.content }}<|end|>{% endif %}",
+            "Hm.This one.<|end|>",
+        ),
+    ],
+)
+def test_tags_may_leave_a_part_of_the_answers_as_context(body, expected):
+    record = {"messages": [QUESTION, ANSWER | {"thinking": "Hm."}] * 2}
+    assert prepare_texts(record, build_template(body, ""))[1] == expected
 
 
 def test_token_that_only_a_class_defines_is_supplied_or_refused():

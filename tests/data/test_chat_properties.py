@@ -15,7 +15,7 @@ import transformers
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors, trainers
 
 from burstmesh.data.chat_encoder import ChatEncoder
-from burstmesh.data.chat_files import ANSWER_END
+from burstmesh.data.chat_files import ANSWER_END, TEXT_PAIR_END
 from burstmesh.data.chat_records import RecordError
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.prepare_state import PrepareOptions
@@ -202,7 +202,7 @@ def test_targets_are_exactly_the_answers(tmp_path, seed):
             **variables,
         )
         words, _ = encoder.encode_passages([renderer.render_record(record)])
-        ids = words & (ANSWER_END - 1)
+        ids = words & (TEXT_PAIR_END - 1)
         assert ids.tolist() == expected["input_ids"], record
         assert (words & NO_TARGET == 0).tolist() == expected["assistant_masks"], record
         end_tokens = tokenizer.convert_ids_to_tokens(ids[words & ANSWER_END != 0].tolist())

@@ -273,3 +273,51 @@ def test_export_stops_at_a_rare_stop_token_of_prepare_format_4(tmp_path, monkeyp
     update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat_format)
     run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
     assert CALL_END in load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[1]
+
+
+def create_sources(**weights):
+    return [{"name": k, "files": [f"{k}/train-*.npy"], "weight": v} for k, v in weights.items()]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_template_is_one_that_rendered_trained_tokens(tmp_path, base, is_paused):
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    record = {"messages": MESSAGES} if is_paused else {"prompt": "Tide?", "completion": " Low."}
+    prepare_records(tmp_path, "other", record, format="chat")
+    data = {"files": None, "sources": create_sources(chats=1, other=int(not is_paused))}
+    amendments = '\n[[amendments]]\nfrom_step = 2\ndata.sources = [{name = "other", weight = 1}]\n'
+    for step, expected in ((1, tmp_path / "templates"), (2, base))[: 1 + is_paused]:
+        directory = train_run(tmp_path, step, amendments, model=FINE_TUNING, data=data)
+        api.export_model(directory, output := tmp_path / "model")
+        assert render_chats(output) == render_chats(expected)
+
+
+def test_chats_without_their_state_need_a_tokenizer_and_stop_at_their_answers(tmp_path, base):
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    (tmp_path / "chats/prepare.json").unlink()
+    data = {"files": CHAT_FILES, "tokenizer": "source"}
+    directory = train_run(tmp_path, 1, model={"vocab_size": VOCAB_SIZE}, data=data)
+    with pytest.raises(InputError, match=r"chat template.*prepare\.json.*--tokenizer"):
+        api.export_model(directory, output := tmp_path / "model")
+    run_cli("export", directory, "--output", output, "--tokenizer", tmp_path / "templates")
+    eos_id = transformers.AutoTokenizer.from_pretrained(base).eos_token_id
+    assert set(load_tokenizer_and_stop_ids(output)[1]) == {TURN_END, CALL_END, eos_id}
+
+
+@pytest.mark.parametrize("has_last_question", [False, True])
+def test_end_of_the_reasoning_is_no_stop_token_of_another_source(tmp_path, base, has_last_question):
+    template = (
+        "{% for m in messages %}{{ m.role }}:{{ m.thinking ~ '<turn>' if m.thinking }}"
+        "{{ m.content }}{{ '<call>' if loop.last and m.role == 'assistant' else '<turn>' }}"
+        "{% endfor %}{{ 'assistant:' if add_generation_prompt }}"
+    )
+    save_tokenizer(base, template)
+    shutil.rmtree(base / "additional_chat_templates")
+    question, answer = MESSAGES[0], MESSAGES[-1]
+    plain = [question, answer, question, answer][: 4 - has_last_question]
+    for name, messages in (("plain", plain), ("chats", [question, answer | {"thinking": "Hm."}])):
+        prepare_records(tmp_path, name, {"messages": messages}, format="chat")
+    data = {"files": None, "sources": create_sources(plain=1, chats=1)}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    stop_ids = load_tokenizer_and_stop_ids(output)[1]
+    assert CALL_END in stop_ids and TURN_END not in stop_ids

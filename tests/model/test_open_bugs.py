@@ -1,4 +1,4 @@
-"""Open bugs of custom models. docs/known-issues.md has a row for each."""
+"""Open bugs of exports and custom models. docs/known-issues.md has a row for each."""
 
 import numpy as np
 import pytest
@@ -6,6 +6,9 @@ import torch
 from torch import nn
 
 from burstmesh.model.engines import create_engine
+from tests.model import test_export_settings as chats
+from tests.model.test_export import FINE_TUNING, export_run
+from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run
 
 SCRATCH_BYTES = 32 << 20
@@ -25,3 +28,16 @@ def test_memory_plan_includes_a_custom_stages_numpy_arrays(tmp_path):
     model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_numpy_stages"}
     memory = create_engine(create_run(tmp_path, model=model)).stages[1].memory
     assert memory.unplanned_bytes >= SCRATCH_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 4 does not count text pairs")
+def test_text_pairs_of_prepare_format_4_do_not_select_the_template(tmp_path):
+    chats.save_tokenizer(tmp_path / "source")
+    save_model(tmp_path / "source", CONFIGS["llama"] | {"vocab_size": chats.VOCAB_SIZE})
+    chats.prepare_chats(tmp_path, chats.OWN_TEMPLATE)
+    chats.prepare_records(tmp_path, "pairs", {"prompt": "A", "completion": "B"}, format="chat")
+    chat = {"template": chats.BASE_TEMPLATE, "token_variables": {}, "stop_tokens": ["<turn>"]}
+    chats.update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
+    data = {"files": None, "sources": chats.create_sources(chats=1, pairs=1)}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    assert chats.render_chats(output) == chats.render_chats(tmp_path / "templates")

@@ -24,6 +24,7 @@ _TAG_REMEDY = (
 
 
 class Answer(NamedTuple):
+    message_index: int
     spans: list[tuple[int, int]]
     end_token: re.Match[str]
 
@@ -145,15 +146,19 @@ class AnswerFinder:
         for index in self._chat.answer_indices:
             if index not in self._first_occurrences:
                 raise _describe_failure(index, "omits it")
+            if has_tags and index not in tagged_spans:
+                continue  # As in transformers, it is context.
             if has_tags:
-                answer = self._find_tagged_answer(index, tagged_spans.get(index, []))
+                answer = self._find_tagged_answer(index, tagged_spans[index])
             else:
                 start = self._find_start(index, previous_stop)
                 end_token = self._find_end_token(index)
-                answer = Answer([(start, end_token.end())], end_token)
-            self._check_answer(index, answer, previous_stop)
+                answer = Answer(index, [(start, end_token.end())], end_token)
+            self._check_answer(index, answer, previous_stop, has_tags)
             answers.append(answer._replace(spans=[s for s in answer.spans if s[0] < s[1]]))
             previous_stop = answer.spans[-1][1]
+        if not answers:
+            raise _describe_failure(self._chat.answer_indices[0], "has no tags around it")
         return answers
 
     def _get_owner(self, occurrence: Occurrence) -> int:
@@ -163,8 +168,11 @@ class AnswerFinder:
         """Return the messages that have text between `start` and `stop`."""
         return {self._get_owner(i) for i in self._occurrences if i.start < stop and start < i.stop}
 
-    def _check_answer(self, index: int, answer: Answer, previous_stop: int) -> None:
-        """The spans must have all texts of message `index`, and no other text of the record."""
+    def _check_answer(self, index: int, answer: Answer, previous_stop: int, has_tags: bool) -> None:
+        """The spans must have all texts of message `index`, and no other text of the record.
+
+        Tags may leave a part of it as context, such as its reasoning.
+        """
         if any(self._list_owners(*span) - {index} for span in answer.spans):
             raise _describe_failure(index, "puts other text of the record into it")
         missing_indices = {item.segment_index for item in self._first_occurrences[index]} - {
@@ -173,8 +181,8 @@ class AnswerFinder:
             for item in self._occurrences
             if start <= item.start and item.stop <= stop
         }
-        if missing_indices or answer.spans[0][0] < previous_stop:
-            raise _describe_failure(index, "puts a part of it outside its turn or its tags")
+        if (missing_indices and not has_tags) or answer.spans[0][0] < previous_stop:
+            raise _describe_failure(index, "puts a part of it outside its turn")
 
     def _find_bounds(self, index: int) -> tuple[int, int]:
         """Return where the texts of message `index` end, and where the next other text begins."""
@@ -310,7 +318,6 @@ class AnswerFinder:
     def _find_tagged_answer(self, index: int, spans: list[tuple[int, int]]) -> Answer:
         """The end token is a target even if the tags end before it."""
         text, syntax, (text_stop, _) = self._text, self._syntax, self._find_bounds(index)
-        spans = spans or [(text_stop, text_stop)]
         tokens = [
             token
             for start, stop in spans
@@ -318,7 +325,7 @@ class AnswerFinder:
         ]
         endings = [token for token in tokens if token[0] not in syntax.header_tokens]
         if any(token[0] in syntax.end_tokens for token in endings):
-            return Answer(spans, syntax.select_end_token(endings) or endings[-1])
+            return Answer(index, spans, syntax.select_end_token(endings) or endings[-1])
         try:
             end_token = self._find_end_token(index)
         except RecordError:
@@ -329,7 +336,7 @@ class AnswerFinder:
         if not any(start <= end_token.start() and end_token.end() <= stop for start, stop in spans):
             position = max(sum(start <= end_token.start() for start, _ in spans) - 1, 0)
             spans[position] = (spans[position][0], end_token.end())
-        return Answer(spans, end_token)
+        return Answer(index, spans, end_token)
 
 
 def _describe_failure(index: int, cause: str) -> RecordError:

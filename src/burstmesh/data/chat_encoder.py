@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 from tokenizers import AddedToken, Encoding, Tokenizer, normalizers
 
-from burstmesh.data.chat_files import ANSWER_END
+from burstmesh.data.chat_files import ANSWER_END, FINAL_END, TEXT_PAIR_END
 from burstmesh.data.chat_marks import TEXT_MARK
 from burstmesh.data.passages import Passage
 from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
@@ -80,7 +80,7 @@ class ChatEncoder(PassageEncoder):
         start = pair.answer_spans[0][0] - sum(map(len, self._prefix_tokens))
         first_index = _find_overlapping_tokens(encoding, start, len(pair.text)).start
         words[: len(prefix_ids) + first_index] |= NO_TARGET
-        words[-1] |= ANSWER_END
+        words[-1] |= ANSWER_END | FINAL_END | TEXT_PAIR_END
         return words
 
     def _flag_chat(self, chat: Passage, encoding: Encoding, ids: list[int]) -> _Words:
@@ -95,7 +95,8 @@ class ChatEncoder(PassageEncoder):
             is_end_token = words[indices] == self._source.token_to_id(chat.text[start:stop])
             if not is_end_token.any():
                 raise _describe_divided_token(chat, chat.text[start:stop])
-            words[indices][is_end_token] |= ANSWER_END
+            is_final = chat.ends_with_answer and (start, stop) == chat.end_token_spans[-1]
+            words[indices][is_end_token] |= ANSWER_END | FINAL_END if is_final else ANSWER_END
         return words
 
     def count_special_tokens(self, text: str) -> int:

@@ -11,7 +11,11 @@ from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET
 
 ANSWER_END = np.int32(1 << 28)
 """The token ends an answer. This flag is not stored in the files."""
-_FLAG_BITS = NO_TARGET | DOCUMENT_END | ANSWER_END
+FINAL_END = np.int32(1 << 27)
+"""That answer is its conversation's last message, like a generated one. It is not stored either."""
+TEXT_PAIR_END = np.int32(1 << 26)
+"""No template has rendered that answer. It is not stored either."""
+_FLAG_BITS = NO_TARGET | DOCUMENT_END | ANSWER_END | FINAL_END | TEXT_PAIR_END
 
 
 def find_conversation_ends(words: Tokens) -> NDArray[np.intp]:
@@ -38,12 +42,14 @@ def count_stop_ids(words: Tokens) -> dict[int, int]:
     return dict(zip(ids.tolist(), counts.tolist(), strict=True))
 
 
-def list_inner_stop_ids(words: Tokens) -> list[int]:
-    """Return `Part.inner_stop_ids`."""
-    ends = np.flatnonzero(words & ANSWER_END)
-    last_ends = ends[np.searchsorted(ends, find_conversation_ends(words)) - 1]
-    ids = np.setdiff1d(words[ends] & ~_FLAG_BITS, words[last_ends] & ~_FLAG_BITS)
-    return [index for index in ids.tolist() if (words == index).any()]
+def list_inner_ids(words: Tokens, special_ids: list[int]) -> list[int]:
+    """Return `Part.inner_stop_ids`. A target without any flag is within an answer."""
+    return [int(index) for index in np.unique(words[np.isin(words, special_ids)])]
+
+
+def list_final_ids(words: Tokens) -> list[int]:
+    """Return `Part.final_stop_ids`."""
+    return [int(index) for index in np.unique(words[words & FINAL_END != 0] & ~_FLAG_BITS)]
 
 
 def count_conversations(words: Tokens) -> dict[int, int]:

@@ -155,7 +155,10 @@ class ChatRenderer:
             spans = self._exclude_stripped_whitespace(rendering.text, spans)
         self._check_unknown_fields(template, form, text)
         ends = [answer.end_token.span() for answer in answers]
-        return Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
+        passage = Passage(rendering.text, True, True, 0, answer_spans=spans, end_token_spans=ends)
+        return passage._replace(
+            ends_with_answer=answers[-1].message_index == len(chat.messages) - 1
+        )
 
     def _check_version_4_record(self, record: dict[str, Any], chat: Conversation) -> None:
         messages, variables = map_strings(

@@ -57,6 +57,8 @@ class Passage(NamedTuple):
     """The parts of a rendered conversation that are trained on."""
     end_token_spans: Spans = ()
     """Of the token that ends each answer."""
+    ends_with_answer: bool = False
+    """Whether the last of those answers is the last message."""
     is_text_pair: bool = False
     """Whether `text` is the tokenizer's prefix, a prompt, its completion and an end token."""
     location: str = ""

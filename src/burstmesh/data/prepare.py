@@ -24,11 +24,13 @@ from burstmesh.config.pretrained import TOKENIZER_FILE_NAME
 from burstmesh.data import prepare_batches
 from burstmesh.data.chat_encoder import ChatEncoder
 from burstmesh.data.chat_files import (
+    TEXT_PAIR_END,
     count_conversations,
     count_stop_ids,
     encode_chat_files,
     find_conversation_ends,
-    list_inner_stop_ids,
+    list_final_ids,
+    list_inner_ids,
 )
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
@@ -160,10 +162,20 @@ class _PrepareJob:
                 raise self._output.describe_conflict("another chat template")
         counts = sum((Counter(part.stop_id_counts) for part in state.parts), Counter[int]())
         inner_ids = {index for part in state.parts for index in part.inner_stop_ids}
-        ids = sorted(counts.keys() - inner_ids, key=lambda index: (-counts[index], index))
+        final_ids = {index for part in state.parts for index in part.final_stop_ids}
+        ids = sorted(
+            counts.keys() - (inner_ids - final_ids), key=lambda index: (-counts[index], index)
+        )
         tokens = [*map(self._tokenizer.id_to_token, ids), *chat_format.stop_tokens]
         state.chat_format = msgspec.structs.replace(
-            chat_format, stop_ids=ids, stop_tokens=list(dict.fromkeys(filter(None, tokens)))
+            chat_format,
+            stop_ids=ids,
+            stop_tokens=list(dict.fromkeys(filter(None, tokens))),
+            inner_ids=sorted(inner_ids),
+            final_ids=sorted(final_ids),
+            has_only_text_pairs=0
+            < sum(p.text_pair_count for p in state.parts)
+            == sum(sum(p.conversation_counts.values()) for p in state.parts),
         )
 
     def _get_encoder(self, group_index: int) -> PassageEncoder:
@@ -423,6 +435,7 @@ class _PrepareJob:
                 contents[name] = stream.getvalue()
         batches = [batch for batch, _ in split_batches]
         chats = np.concatenate([training, held_out]) if self._chat_encoder else None
+        special_ids = [self._encoder.eos_id, *self._tokenizer.get_added_tokens_decoder()]
         part = Part(
             batch_count=len(batches),
             text_hash=hash_to_hex(b"".join(batch.compute_hash() for batch in batches)),
@@ -433,7 +446,9 @@ class _PrepareJob:
             text_hash_version=2,
             conversation_counts=dict(conversation_counts),
             stop_id_counts={} if chats is None else count_stop_ids(chats),
-            inner_stop_ids=[] if chats is None else list_inner_stop_ids(chats),
+            inner_stop_ids=[] if chats is None else list_inner_ids(chats, special_ids),
+            final_stop_ids=[] if chats is None else list_final_ids(chats),
+            text_pair_count=0 if chats is None else int(np.count_nonzero(chats & TEXT_PAIR_END)),
             inner_separator_count=sum(
                 self._count_inner_separators(b, group_index) for b in batches
             ),

@@ -61,8 +61,14 @@ class ChatFormat(msgspec.Struct, frozen=True):
     stop_ids: list[int] = []
     """The ids that end the answers of the finished groups, most frequent first.
 
-    It omits `Part.inner_stop_ids`, at which a model would stop before the end of its answer.
+    It omits the ids in `inner_ids` but not in `final_ids`, which would stop a model too early.
     """
+    inner_ids: list[int] = []
+    """`Part.inner_stop_ids` of all those groups."""
+    final_ids: list[int] = []
+    """`Part.final_stop_ids` of all those groups."""
+    has_only_text_pairs: bool = False
+    """Whether the templates have rendered no record."""
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -81,7 +87,11 @@ class Part(msgspec.Struct, frozen=True):
     stop_id_counts: dict[int, int] = {}
     """The number of answers that each id ends."""
     inner_stop_ids: list[int] = []
-    """Those that also are targets within an answer, and end no conversation's last answer."""
+    """The special tokens that are targets within an answer."""
+    final_stop_ids: list[int] = []
+    """The ids that end an answer which is its conversation's last message."""
+    text_pair_count: int = 0
+    """The number of conversations that were concatenated without a template."""
     inner_separator_count: int = 0
     """How often a record that keeps its special tokens has the separator between two texts."""
     has_version_4_checks: bool = False

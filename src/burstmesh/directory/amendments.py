@@ -16,6 +16,7 @@ from burstmesh.config.amendments import (
     hash_amendments,
     is_equivalent,
     list_added_streams,
+    list_phases,
     merge_added_sources,
     relocate_streams,
     remove_digests,
@@ -241,11 +242,18 @@ def _locate_streams(peer_directory: Path) -> dict[str, tuple[str, ...]]:
 
 
 def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
-    """Return the `run` stored under `path` with all sources up to `step`, at local locations."""
+    """Return the `run` stored under `path` with all sources up to `step`, at local locations.
+
+    A source has the weight 1 if any of those steps has drawn from it, and otherwise 0.
+    """
     amendments = select_effective(run.amendments, step)
     if amendments and is_peer_directory(path):
         amendments = relocate_streams(amendments, _locate_streams(path))
-    return merge_added_sources(replace(run, amendments=amendments))
+    phases = list_phases(run, max(step, 1))
+    names = {s.stream_name for _, config in phases for s in config.data.list_sources() if s.weight}
+    run = merge_added_sources(replace(run, amendments=amendments))
+    sources = tuple(replace(s, weight=float(s.name in names)) for s in run.data.list_sources())
+    return replace(run, data=replace(run.data, sources=sources))
 
 
 def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunConfig:

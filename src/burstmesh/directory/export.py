@@ -20,6 +20,7 @@ from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import NoMatchError
 from burstmesh.data.formats import CHAT_FORMAT
 from burstmesh.data.manifest import Manifest, Split, list_splits
+from burstmesh.data.prepare_state import find_prepared_corpora
 from burstmesh.data.stream import TokenStream
 from burstmesh.directory.amendments import get_trained_run, read_stream_locations
 from burstmesh.directory.memory_budget import limit_command_memory
@@ -171,7 +172,16 @@ def _compare_sources(
                     f"{path} describes another corpus than the one that the run was trained on"
                 )
             entries = list(filter(split.has_entry, manifest.entries))
-            check_stream_ends(TokenStream(run, manifest, split))
+            check_stream_ends(stream := TokenStream(run, manifest, split))
+            if (
+                stream.is_packed
+                and split.name not in formats
+                and not find_prepared_corpora(stream.files)
+            ):
+                unknown_chats.append(
+                    f"no prepare.json and tokenizer.json describe {stream.files[0].location}; copy "
+                    "them beside the token files, which need their original names"
+                )
         except InputError as error:
             unread_tokens += [entry.max_token for entry in entries]
             if not isinstance(error, NoMatchError | UnavailableError):

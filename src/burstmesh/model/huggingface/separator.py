@@ -14,7 +14,13 @@ from tokenizers import AddedToken, Tokenizer
 from burstmesh.config.locations import is_url, remove_url_credentials
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, NoMatchError
-from burstmesh.data.formats import MASK_SUFFIX, describe_tokens, find_companion, list_token_files
+from burstmesh.data.formats import (
+    CHAT_FORMAT,
+    MASK_SUFFIX,
+    describe_tokens,
+    find_companion,
+    list_token_files,
+)
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
@@ -42,6 +48,9 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """The last one that has a template."""
     sampled_ids: list[int] = []
     """With `has_special_tokens`, the added tokens that occur at either end of the source."""
+    inner_ids: list[int] = []
+    final_ids: list[int] = []
+    """These two are those of all its `ChatFormat`s."""
 
 
 @dataclass(frozen=True)
@@ -62,14 +71,18 @@ def describe_source(
     run: RunConfig, files: Sequence[File], corpora: Sequence[PreparedCorpus]
 ) -> SourceFormat:
     """`corpora` are the prepared ones among the `files` of a source."""
-    answer_stop_ids: list[int] = []
+    answer_stop_ids, inner_ids, final_ids = list[int](), list[int](), list[int]()
     chat_format, sampled_ids, unscanned_tokenizer = None, [], None
     for corpus in corpora:
         if chat := corpus.chat_format:
-            chat_format = chat if chat.template or chat.tool_template else chat_format
+            if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
+                chat_format = chat
+            inner_ids += chat.inner_ids
+            final_ids += chat.final_ids
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
             answer_stop_ids[:0] = [index for index in ids if index is not None]
             if not chat.stop_ids:  # Up to version 4, `prepare` tried only an answer of text.
+                final_ids += answer_stop_ids[:1]
                 unscanned_tokenizer = corpus.tokenizer
     if unscanned_tokenizer:
         answer_stop_ids += _scan_answer_stop_ids(files, run, unscanned_tokenizer)
@@ -78,7 +91,13 @@ def describe_source(
         sampled_ids = sorted(added_ids.intersection(_count_tokens(files, run)))
     separator_ids = [_get_separator_id(corpus.tokenizer, corpus.eos_token) for corpus in corpora]
     return SourceFormat(
-        separator_ids, answer_stop_ids, has_special_tokens, chat_format, sampled_ids
+        separator_ids,
+        answer_stop_ids,
+        has_special_tokens,
+        chat_format,
+        sampled_ids,
+        inner_ids,
+        final_ids,
     )
 
 
@@ -105,13 +124,15 @@ def find_document_format(
     ]
     prefix_ids = get_prefix_ids(tokenizer)
     stated_ids = [] if run.data.separator_token_id is None else [run.data.separator_token_id]
-    files, corpora, formats, errors = _read_sources(run, source_changes, recorded_formats)
+    files, corpora, named_formats, errors = _read_sources(
+        run, tokenizer, source_changes, recorded_formats
+    )
+    formats = list(named_formats.values())
     corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_formats = [item.chat_format for item in formats if item.chat_format]
-    chat_format = chat_formats[-1] if chat_formats else None
+    chat_format = _select_chat_format(run, named_formats)
     try:
         if failures:
             raise failures[0]
@@ -143,7 +164,11 @@ def find_document_format(
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        separator_ids = [index for item in reversed(formats) for index in item.answer_stop_ids]
+        early_ids = {index for item in formats for index in item.inner_ids}
+        early_ids -= {index for item in formats for index in item.final_ids}
+        separator_ids = [
+            i for f in reversed(formats) for i in f.answer_stop_ids if i not in early_ids
+        ]
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         separator_ids += declared_ids if any(item.has_special_tokens for item in formats) else []
@@ -165,16 +190,26 @@ def find_document_format(
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or found_ids[:1])
 
 
+def _select_chat_format(run: RunConfig, formats: Mapping[str, SourceFormat]) -> ChatFormat | None:
+    """Return that of the last source with a template, among those with a weight if there is one."""
+    sources = sorted(run.data.list_sources(), key=lambda source: source.weight > 0)
+    chat_formats = (formats[s.name].chat_format for s in reversed(sources) if s.name in formats)
+    return next(filter(None, chat_formats), None)
+
+
 def _read_sources(
-    run: RunConfig, source_changes: Mapping[str, str], recorded_formats: Mapping[str, SourceFormat]
-) -> tuple[list[File], list[PreparedCorpus], list[SourceFormat], list[InputError]]:
+    run: RunConfig,
+    tokenizer: Tokenizer,
+    source_changes: Mapping[str, str],
+    recorded_formats: Mapping[str, SourceFormat],
+) -> tuple[list[File], list[PreparedCorpus], dict[str, SourceFormat], list[InputError]]:
     """Return the files and prepared corpora of the readable sources, and all known formats.
 
     Also return the errors of the sources that are neither readable nor recorded.
     """
     files: list[File] = []
     corpora: dict[str, PreparedCorpus] = {}
-    formats, errors = [], []
+    formats, errors = {}, []
     for source in run.data.list_sources():
         source_format = recorded_formats.get(source.name)
         try:
@@ -186,10 +221,21 @@ def _read_sources(
             files += source_files
             if source_corpora and not source_format:
                 source_format = describe_source(run, source_files, source_corpora)
+            elif source_files and not source_format and _is_chat_file(source_files[0], run):
+                stop_ids = _scan_answer_stop_ids(source_files, run, tokenizer)
+                sampled_ids = list(_count_tokens(source_files, run))
+                source_format = SourceFormat([], stop_ids, True, None, sampled_ids)
         except InputError as error:
             errors += [] if source_format else [error]
-        formats += [source_format] if source_format else []
+        if source_format:
+            formats[source.name] = source_format
     return files, list(corpora.values()), formats, errors
+
+
+def _is_chat_file(file: File, run: RunConfig) -> bool:
+    return (
+        file.name.endswith(".npy") and describe_tokens(file, run.data.dtype).format == CHAT_FORMAT
+    )
 
 
 def _match_corpus_rules(
