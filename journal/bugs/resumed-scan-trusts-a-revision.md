@@ -10,6 +10,8 @@
   that has changed only that byte sends it the same responses as one that has changed nothing. An `ETag` is opaque,
   so a client cannot know whether it identifies content. Never resuming would repeat a scan of terabytes after
   every outage, but would fix it. No step uses such a token: it reports the file, and [docs/data.md](../../docs/data.md#the-manifest) says how to go on.
+- **Failed attempt:** Ignoring the cache for HTTP passes the test below, but fails `test_manifest_scan_resumes`: a scan could then finish only
+  without any outage. An edit just after a finished scan has the same effect as this one.
 - **Cost:** One request of 8 KiB for each file. A remote scan that is unfinished at the upgrade starts again.
 - **Tests:** `test_manifest_changes.py`: the two tests of a replacement with the same revision,
   `test_stale_manifest_admits_no_edited_token_and_can_be_rebuilt`, and

@@ -200,3 +200,13 @@ def test_skipped_record_that_has_been_repaired_is_not_omitted():
     Path("skipped.jsonl").write_text("".join(lines))
     with pytest.raises(InputError, match=r"other input text.*new --output"):
         repeat_command("skipped", skips_malformed=True)
+
+
+def test_readme_stops_only_an_input_that_version_4_did_not_begin():
+    Path("data").mkdir()
+    for name in ("a.jsonl", "README.md"):
+        shutil.copy("short.jsonl", f"data/{name}")
+    with pytest.raises(InputError, match="description of a data set"):
+        list_inputs(["data"], Path("short"))
+    mark_unfinished("short")
+    assert len(list_inputs(["data"], Path("short")).files) == 2

@@ -35,6 +35,7 @@ def check_matches(
     files: Sequence[File],
     is_new: Callable[[File], bool] = lambda file: True,
     allows_dangling_links: bool = False,
+    allows_cards: bool = False,
 ) -> None:
     """Refuse those of `files`, the matches of `pattern`, that are probably no data."""
     new_files = list(filter(is_new, files))
@@ -71,7 +72,7 @@ def check_matches(
         check_names(file, names, _TABLE_NAME, "a table whose files may hold deleted or old rows")
         if _BACKUP_SUFFIX.sub("", file.location) in locations:
             check_names(file, [file.name], _BACKUP_SUFFIX, "a backup of another match")
-        if is_data_set:
+        if is_data_set and not allows_cards:
             check_names(file, [file.name], _CARD_NAME, "the description of a data set")
         if is_job_output or os.path.splitext(file.name)[1] == ".parquet":
             check_names(file, names, _UNDERSCORE_NAME, "files that Spark and pyarrow ignore")

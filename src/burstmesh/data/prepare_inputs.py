@@ -50,6 +50,7 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
                 pattern_files,
                 lambda file: identify_input(file) not in recorded,
                 allows_dangling_links=is_version_4_group,
+                allows_cards=is_version_4_group,
             )
     if not has_legacy_listing:
         return InputListing(files)
