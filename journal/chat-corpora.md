@@ -46,20 +46,25 @@ follows its text whether or not the conversation continues. Then each span is ch
 
 ### Real templates
 
-The 220 templates of trl 1.21.1, 125 of them with tags, each with 15 forms of record and a byte tokenizer that has the template's special tokens.
-Right means the ids of transformers 5.27, its mask if there are tags, every answer's text in the targets, and no other message's. A model also read
-the distinct targets of seven forms with the templates that are not trl's training variants.
+The 220 templates of trl 1.21.1, each with a byte tokenizer that has the template's special tokens, and SmolLM2-135M-Instruct. Each got 15 forms of record:
+plain chats, system prompts, several turns, weights, reasoning, tool calls, metadata and an unknown field. Every text has a word of its own. Right means the ids of
+transformers 5.27 at the same date, its mask if there are tags, no lost word, exactly the answers' words in the targets unless tags exclude reasoning, and a special token
+at the end of each run of targets.
 
 | | Right | Refused; transformers fails or loses text too | Other refusals | Wrong |
 |---|---|---|---|---|
-| Commit 4aa466f6, all 3,300 | 2,537 | 359 | 197 | 207 |
-| **Now, all 3,300** | 2,613 | 493 | 194 | **0** |
-| Now, two turns of text | 202 | 8 | 10 | 0 |
-| Now, a tool call in the OpenAI form (4aa466f6: 35 right, 21 wrong) | 134 | 76 | 10 | 0 |
+| **All 3,315** | 2,274 | 888 | 153 | **0** |
+| Two turns of text | 203 | 8 | 10 | 0 |
+| A system prompt and three turns | 195 | 16 | 10 | 0 |
+| Reasoning in a field | 84 | 125 | 12 | 0 |
+| A tool call in the OpenAI form | 134 | 77 | 10 | 0 |
+| Text in an unknown field | 0 | 221 | 0 | 0 |
 
-Of the 194, 150 are GLM's 10 untagged templates, which end the last answer with no token; their tagged variants work. The others merge consecutive answers,
-put an answer's text after the tool's result or its reasoning outside the tags, omit the tools, or have no generation prompt for a first answer.
-Ten harder forms gave 1,545 right, 655 refused and none wrong.
+Of the 153, 135 are GLM's 10 untagged templates, which end the last answer with no token; their tagged variants work. Twelve are Gemma's, for text beside two calls,
+and six Laguna's, for reasoning. The example of docs/data.md gave the ids of transformers and the right targets for 10 of 10 forms.
+
+An earlier trial had 15 other forms, so its totals are not comparable with these. Of its 3,300 cases, commit 4aa466f6 got 2,537 right and 207 wrong, and the first
+version of the checks 2,613 right and none wrong. Ten harder forms gave that version 1,545 right, 655 refused and none wrong.
 
 With SmolLM2-135M-Instruct, 3,000 conversations, of which a third begin with an answer, had the ids and masks of transformers' generic class. Its
 `AutoTokenizer` ignores the digit splitting of that `tokenizer.json`, and gave other ids for 103 of them; `prepare` follows the file, as an export does.

@@ -74,6 +74,12 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
         ({"system": "A", "messages": [QUESTION | {"role": "system"}, ANSWER]}, None, "'system'"),
         ({"messages": None, "system": "A", "prompt": "B", "completion": "C"}, None, "no place"),
         ({"messages": [QUESTION, ANSWER | {"train": False}]}, None, '"weight": 0'),
+        (
+            {"messages": [QUESTION, ANSWER | {"content": [PARTS[0] | {"train": False}]}]},
+            None,
+            "part",
+        ),
+        ({"messages": [QUESTION, ANSWER | {"content": [PARTS[0] | {"weight": 0}]}]}, None, "part"),
         ({"messages": [QUESTION, ANSWER | {"thinking": "Hm."}]}, None, "omits the reasoning"),
         ({"messages": [QUESTION, REASONING]}, LAST_PIECE, "omits message 2"),
         ({"messages": [QUESTION, REASONING] * 2}, LAST_PIECE, 'omits message 2.*"weight": 0'),
@@ -387,3 +393,9 @@ def test_document_masking_does_not_divide_rendered_chats(name, end_token, is_ref
             open_chats(document_masking=True)
     options = {"separator_token_id": 0} if is_refused else {}
     assert open_chats(document_masking=True, **options)[1].streams[0].sequence_count
+
+
+def test_field_that_is_empty_or_repeats_the_content_may_be_omitted():
+    messages = [QUESTION | {"functions": "[]", "files": "{}"}, REASONING | {"thinking": "Hm."}]
+    _, targets = prepare_texts({"messages": messages, "functions": "[]"}, build_template())
+    assert targets == REASONING["content"] + "<|end|>"

@@ -321,3 +321,34 @@ def test_end_of_the_reasoning_is_no_stop_token_of_another_source(tmp_path, base,
     output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
     stop_ids = load_tokenizer_and_stop_ids(output)[1]
     assert CALL_END in stop_ids and TURN_END not in stop_ids
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_template_needs_the_special_tokens_that_its_source_renamed(tmp_path, base, is_deleted):
+    prepare_chats(tmp_path, None)
+    for path in shutil.copytree(base, tmp_path / "reserved").glob("tokenizer*.json"):
+        path.write_text(path.read_text().replace("<call>", "<reserved>"))
+    data = {"files": CHAT_FILES, "tokenizer": "reserved"}
+    directory = train_run(tmp_path, 1, model={"vocab_size": VOCAB_SIZE}, data=data)
+    if is_deleted:
+        shutil.rmtree(tmp_path / "chats")
+    with pytest.raises(InputError, match=r"is '<reserved>', but .* needs '<call>'.*--tokenizer"):
+        api.export_model(directory, output := tmp_path / "model")
+    run_cli("export", directory, "--output", output, "--tokenizer", base)
+    assert load_tokenizer_and_stop_ids(output)[0].convert_tokens_to_ids("<call>") == CALL_END
+
+
+def test_added_source_may_be_shorter_than_the_first_context_length(tmp_path, base):
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    prepare_records(tmp_path, "short", {"text": "A"})
+    amendments = (
+        "\n[[amendments]]\nfrom_step = 2\nmodel.context_length = 16\n"
+        'data.sources = [{name = "short", files = ["short/train-*.npy"], weight = 1}]\n'
+    )
+    model = {"family": "llama", "vocab_size": VOCAB_SIZE, "context_length": 64}
+    directory = train_run(
+        tmp_path, 2, amendments, model=model, data={"files": ["text/train-*.npy"]}
+    )
+    (directory / PROVENANCE_FILE_NAME).unlink()
+    api.export_model(directory, tmp_path / "model")
+    assert (tmp_path / "model/tokenizer.json").exists()

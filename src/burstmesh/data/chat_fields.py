@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from burstmesh.data.chat_marks import KNOWN_FIELDS, list_unknown_call_keys, remove_call_key
-from burstmesh.data.chat_records import CALL_FIELDS, Message, RecordError
+from burstmesh.data.chat_records import CALL_FIELDS, EMPTY_JSON_VALUES, Message, RecordError
 
 _METADATA_KEY = re.compile(
     r"(?i:(^|[_-])(ids?|uuid|identifier|hash|signature|timestamp|lang|language))$|[a-z]I[dD]s?$"
@@ -45,7 +45,7 @@ def _alter_unknown_fields(message: Message) -> Iterator[tuple[str, Message]]:
             known_texts = {
                 item.strip() for item in map(message.get, KNOWN_FIELDS) if type(item) is str
             }
-            for altered in _alter_texts({key: value}, known_texts | {""}):
+            for altered in _alter_texts({key: value}, known_texts | {"", *EMPTY_JSON_VALUES}):
                 yield key, message | altered
 
 

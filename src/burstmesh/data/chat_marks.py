@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple
 
 from burstmesh.data.chat_records import (
     CALL_FIELDS,
+    EMPTY_JSON_VALUES,
     REASONING_FIELDS,
     Conversation,
     Message,
@@ -229,12 +230,14 @@ class MarkedConversation:
 
         for key, value in message.items():
             if key in REASONING_FIELDS:
-                marked[key] = self._mark_value(value, index, "the reasoning of ", kind, True)
+                is_repeated = isinstance(content, str) and str(value).strip() in content
+                own_kind = "optional" if is_repeated else kind
+                marked[key] = self._mark_value(value, index, "the reasoning of ", own_kind, True)
             elif key == "reasoning_details":
                 marked[key] = map_strings(value, mark_detail, False)
             elif key in CALL_FIELDS:
                 marked[key] = self._mark_calls(value, index, f"a part of {key!r} in ")
-            elif key in _OTHER_TEXT_FIELDS:
+            elif key in _OTHER_TEXT_FIELDS and value not in EMPTY_JSON_VALUES:
                 empty = "" if content else "the empty "
                 marked[key] = self._mark_value(value, index, f"{key!r} in {empty}")
         return marked

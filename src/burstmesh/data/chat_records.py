@@ -16,6 +16,7 @@ OTHER_FIELDS = (
 )
 REASONING_FIELDS = ("reasoning_content", "thinking", "reasoning")
 CALL_FIELDS = ("tool_calls", "function_call")
+EMPTY_JSON_VALUES = ("[]", "{}", "null")
 _ROLES = ("system", "developer", "user", "assistant", "tool", "function", "ipython")
 _FIELD_ROLES = {"system": "system", "prompt": "user", "completion": "assistant"}
 _TEXT_PART_TYPES = ("text", "input_text", "output_text")
@@ -184,6 +185,13 @@ def _parse_message(item: object, number: int) -> Message:
     content = message.get("content")
     if isinstance(content, list):
         message["content"] = [_parse_part(part, number) for part in content]
+        for part in content if item["role"] == "assistant" and weight else ():
+            keys = ("weight", *_FOREIGN_MASK_FIELDS)
+            if any(part.get(key) == (key == "masked") for key in keys):
+                raise RecordError(
+                    f"message {number} excludes a part of its 'content' from training, which would "
+                    'be ignored; move that part to a message with "weight": 0, or remove the key'
+                )
     elif not isinstance(content, str) and (
         content is not None or message.keys().isdisjoint(CALL_FIELDS)
     ):
@@ -213,7 +221,8 @@ def _parse_call(value: object, subject: str) -> dict[str, Any]:
 
 
 def _parse_variables(record: dict[str, Any]) -> dict[str, Any]:
-    if record.get("functions") and not record.get("tools"):
+    functions = record.get("functions")
+    if functions and functions not in EMPTY_JSON_VALUES and not record.get("tools"):
         raise RecordError("templates do not receive the field 'functions'; convert it to 'tools'")
     variables: dict[str, Any] = {}
     for name, kind in (("chat_template_kwargs", dict), ("tools", list), ("documents", list)):

@@ -172,7 +172,7 @@ def _compare_sources(
                     f"{path} describes another corpus than the one that the run was trained on"
                 )
             entries = list(filter(split.has_entry, manifest.entries))
-            check_stream_ends(stream := TokenStream(run, manifest, split))
+            check_stream_ends(stream := TokenStream(run, manifest, split, is_added=True))
             if (
                 stream.is_packed
                 and split.name not in formats

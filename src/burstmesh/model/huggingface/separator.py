@@ -51,6 +51,8 @@ class SourceFormat(msgspec.Struct, frozen=True):
     inner_ids: list[int] = []
     final_ids: list[int] = []
     """These two are those of all its `ChatFormat`s."""
+    template_tokens: dict[int, str] = {}
+    """By id, the added tokens that the templates of `chat_format` spell, or that were sampled."""
 
 
 @dataclass(frozen=True)
@@ -73,10 +75,11 @@ def describe_source(
     """`corpora` are the prepared ones among the `files` of a source."""
     answer_stop_ids, inner_ids, final_ids = list[int](), list[int](), list[int]()
     chat_format, sampled_ids, unscanned_tokenizer = None, [], None
+    chat_tokens: dict[int, AddedToken] = {}
     for corpus in corpora:
         if chat := corpus.chat_format:
             if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
-                chat_format = chat
+                chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
@@ -90,6 +93,12 @@ def describe_source(
         added_ids = {i for corpus in corpora for i in corpus.tokenizer.get_added_tokens_decoder()}
         sampled_ids = sorted(added_ids.intersection(_count_tokens(files, run)))
     separator_ids = [_get_separator_id(corpus.tokenizer, corpus.eos_token) for corpus in corpora]
+    texts = f"{chat_format.template}{chat_format.tool_template}" if chat_format else ""
+    template_tokens = {
+        i: token.content
+        for i, token in chat_tokens.items()
+        if i in sampled_ids or token.content in texts
+    }
     return SourceFormat(
         separator_ids,
         answer_stop_ids,
@@ -98,6 +107,7 @@ def describe_source(
         sampled_ids,
         inner_ids,
         final_ids,
+        template_tokens,
     )
 
 
@@ -132,7 +142,7 @@ def find_document_format(
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_format = _select_chat_format(run, named_formats)
+    chat_format = _select_chat_format(run, tokenizer, named_formats)
     try:
         if failures:
             raise failures[0]
@@ -190,11 +200,21 @@ def find_document_format(
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or found_ids[:1])
 
 
-def _select_chat_format(run: RunConfig, formats: Mapping[str, SourceFormat]) -> ChatFormat | None:
+def _select_chat_format(
+    run: RunConfig, tokenizer: Tokenizer, formats: Mapping[str, SourceFormat]
+) -> ChatFormat | None:
     """Return that of the last source with a template, among those with a weight if there is one."""
-    sources = sorted(run.data.list_sources(), key=lambda source: source.weight > 0)
-    chat_formats = (formats[s.name].chat_format for s in reversed(sources) if s.name in formats)
-    return next(filter(None, chat_formats), None)
+    sources = sorted(run.data.list_sources(), key=lambda item: item.weight > 0)
+    for source in reversed(sources):
+        if (source_format := formats.get(source.name)) and source_format.chat_format:
+            for index, token in source_format.template_tokens.items():
+                if (other := tokenizer.id_to_token(index)) not in (None, token):
+                    raise InputError(
+                        f"its id {index} is {other!r}, but the chat template of source "
+                        f"{source.name!r} needs {token!r}, as in the tokenizer that prepared it"
+                    )
+            return source_format.chat_format
+    return None
 
 
 def _read_sources(
