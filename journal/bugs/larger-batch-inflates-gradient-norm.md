@@ -31,9 +31,22 @@
 
 - **Failed attempt:** a shift from the ratio of the context lengths. The reference trainer's engine has a config without the first length,
   so its checksums differed from a mesh's. `tests/peer/test_model_amendments.py` showed that.
+- **Failed attempt:** subtracting the expected rounding variance from each block's sum of squares, which needs no further value. The table has the norm's error
+  in a NumPy model of both roundings, with 64 shards. It is right only for dense gradients at a sixteenth, and a norm that is too low would also clip too little.
+
+  | Gradient | At 1/16: as it is | Corrected | At 1/64: as it is | Corrected |
+  |---|---|---|---|---|
+  | Dense | +15% | 0% | +140% | -17% |
+  | In one shard | +8% | -9% | +79% | -95% |
+  | In a tenth of each block | +2% | -15% | +22% | -97% |
+  | Each block in 5% of the shards | +8% | -8% | +77% | -84% |
+
 - **Rejected:** a quantum that is always four times finer. It costs two bits a value in every step, and only moves the drop at which the noise shows.
 - **Still open:** the first step of a drop that no amendment announces, or the first two with a gradient delay. Its quantum is fixed before its
   gradient exists. Option 3 remains, and version 6 could clip by its result. It needs a further value in every gradient chunk, sum and audit.
+  It would also leave the noise in the update, which matters for Muon: its quantum suits the unclipped norm. At resolution 16, after steps that are clipped 20-fold,
+  one gradient of 1/200 of the norm left the next directions 12% away from PyTorch's instead of 4.5%. Only repeating the step with finer quanta would remove both.
+  A case of `test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch` is expected to fail.
 - **Cost:** 15 ms a step at 355M parameters, to count the exponents. A Llama of 0.24M parameters kept its 7.5 bits a parameter and its losses over 300 steps. Its first step
   after a growth from 1 to 1,024 sequences had 15.7 bits instead of 8.7. Runs of earlier versions keep the bug with their checksums.
 - **Tests:** `tests/training/test_batch_growth.py`, and `test_first_step_of_a_much_larger_batch_has_the_noise_of_the_next`.

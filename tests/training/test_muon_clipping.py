@@ -14,6 +14,8 @@ from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from tests.support.numerics import create_run
 
+torch.set_num_threads(1)  # On a loaded machine, OpenMP's barriers dominate these small products.
+
 SHAPE = (32, 64)
 LAYOUT = Layout([[TensorSpec(name, SHAPE)] for name in ("embedding", "first", "second", "head")])
 
@@ -70,6 +72,31 @@ def test_direction_has_its_clipping_factor_and_momentum_the_exact_one(
         momentum.lerp_(clipped, 0.05)
         mean_square += 0.05 * (float(clipped.norm()) ** 2 - mean_square)
         assert np.linalg.norm(actual_momentum - momentum.numpy().ravel()) < 1e-4 * momentum.norm()
+
+
+NOISY_DROP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the small gradient is mostly rounding noise"
+)
+
+
+@pytest.mark.parametrize(
+    ("small_norm", "delay"), [(1e-3, 0), (1e-3, 1), pytest.param(0.1, 0, marks=NOISY_DROP)]
+)
+def test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch(small_norm, delay):
+    """With the delay, the first clipped step after any unclipped one has no estimate."""
+    state, random = create_state(learning_rate=1.0, gradient_delay=delay), np.random.default_rng(0)
+    parameter, weights = torch.zeros(SHAPE), state.get_arrays(LAYOUT.chunks[1])[0]
+    muon = torch.optim.Muon([parameter], 1.0, weight_decay=0.0, adjust_lr_fn="match_rms_adamw")
+    errors = []
+    for norm in [20] * 30 + [small_norm] + [20] * 10:
+        gradient = create_gradient(random, norm)
+        parameter.grad = torch.from_numpy(gradient[1]).view(SHAPE) * min(1.0, 1 / norm)
+        parameter[:] = weights[:] = 0
+        muon.step()
+        apply_gradient(state, gradient)
+        assert (state.clip_factor > 1) == (norm == small_norm)
+        errors.append(np.linalg.norm(weights - parameter.numpy().ravel()) / float(parameter.norm()))
+    assert max(errors[31 + delay :]) < 0.06
 
 
 @pytest.mark.parametrize("previous_norm", [0.0, 0.5, 5.0])

@@ -98,7 +98,7 @@ def plan_update(
     run = state.run.get_settings(step)
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
-    clip_factor = max(gradient_scale, _get_min_clip_factor(state))
+    clip_factor = max(gradient_scale, _get_min_clip_factor(state, gradient_scale))
     if run.numerics_version >= 6 and gradient_norm and not is_partial:
         drop = min(_compute_expected_norm(state) / gradient_norm, MAX_GRADIENT_DROP)
         if drop > MIN_GRADIENT_DROP * gradient_scale:
@@ -185,10 +185,13 @@ def _compute_expected_norm(state: TrainingState) -> float:
     return root * DEFAULT_RESOLUTION * state.clip_factor
 
 
-def _get_min_clip_factor(state: TrainingState) -> float:
+def _get_min_clip_factor(state: TrainingState, gradient_scale: float) -> float:
+    is_muon = state.run.optimizer.name == "muon"
     if state.clip_factor > 1:
+        if is_muon and gradient_scale < 1:  # Directions take a factor below 1 for a clipped step.
+            return MUON_CLIP_FACTOR_DECAY
         return max(1.0, state.clip_factor * GRADIENT_DROP_DECAY)
-    if state.run.optimizer.name != "muon":
+    if not is_muon:
         return state.clip_factor * CLIP_FACTOR_DECAYS[state.run.numerics_version]
     return state.clip_factor * MUON_CLIP_FACTOR_DECAY if state.step else MIN_FIRST_MUON_CLIP_FACTOR
 
