@@ -73,7 +73,8 @@ def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, Exception | None
         try:
             write()
         except (WriteError, InputError) as error:
-            if not is_retryable_error(error):
+            # A start is refused without permission. A running peer has had it, so it may return.
+            if not (is_retryable_error(error) or isinstance(error.__cause__, PermissionError)):
                 raise
             return index, error
     return len(writes), None

@@ -1,0 +1,36 @@
+"""Which failed writes a running peer repeats."""
+
+import errno
+import os
+from unittest.mock import Mock
+
+import pytest
+
+from burstmesh.errors import InputError
+from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.storage.files import DiskDirectory
+
+
+def submit_failing_write(directory, monkeypatch, error_number, on_done):
+    runtime = Mock()
+    runtime.submit.side_effect = lambda _, job, on_result: on_result(job())
+    queue = DiskQueue(runtime, Mock())
+    with monkeypatch.context() as patch:
+        error = OSError(error_number, os.strerror(error_number))
+        patch.setattr(os, "pwrite", Mock(side_effect=error))
+        queue.submit(lambda: DiskDirectory(directory).write("vote", 0, b"1"), on_done)
+    return runtime, queue
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EPERM])
+def test_write_without_permission_is_repeated(tmp_path, monkeypatch, error_number):
+    on_done = Mock()
+    runtime, queue = submit_failing_write(tmp_path, monkeypatch, error_number, on_done)
+    assert os.strerror(error_number) in queue.error and not on_done.called
+    runtime.call_later.call_args.args[1]()
+    assert (queue.error, on_done.call_count, (tmp_path / "vote").read_bytes()) == (None, 1, b"1")
+
+
+def test_write_into_a_deleted_directory_ends_the_peer(tmp_path, monkeypatch):
+    with pytest.raises(InputError, match="No such file"):
+        submit_failing_write(tmp_path, monkeypatch, errno.ENOENT, Mock())
