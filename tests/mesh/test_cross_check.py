@@ -57,8 +57,11 @@ def test_two_labs_that_disagree_commit_nothing_until_they_agree():
     named_count = 0
     for _ in range(150):  # After each tie, the peers restore their state and elect a leader.
         assert not mesh.world.run_until(lambda: mesh.step > step, TIE_TIMEOUT_S / 10)
-        named_count += all("this peer's canary digest" in p.describe_state() for p in mesh.peers)
-    assert named_count > 90
+        states = [peer.describe_state() for peer in mesh.peers]
+        assert all("canary digest" in state or "no majority" in state for state in states)
+        named_count += all("this peer's canary digest" in state for state in states)
+    assert named_count > 140
+    assert all("this peer's canary digest" in peer.describe_state() for peer in mesh.peers)
     answers["p01"] = answers["p00"]
     mesh.run_steps(2)
 
