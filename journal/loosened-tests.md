@@ -174,8 +174,49 @@ A model that had written none of these changes compared the tests with those of 
 ### Still narrower
 
 - The tests with `has_earlier_norms` in test_links.py, test_overlap.py, test_reduction.py and test_scheduling.py keep their limits, but time a first step
-  with injected medians, which no real pool has. No test bounds a real first step with its audit at their sizes.
-- `ProcessPool` always injects medians, so none of its tests covers a real first step. Tests of whole peers do.
+  with injected medians, which no real pool has. So does `ProcessPool`. test_first_step.py [now covers real first steps](#tests-that-changed-after-commit-4aa466f6).
 
 `test_promises_hold_with_real_serial_and_overlapping_pools` requires a kill among its random faults. After the fixes of audits, its three seeds drew none with two
 versions, although the promises held. It keeps those seeds, and adds further ones until a kill has happened.
+
+## Tests that were still looser at commit 4aa466f6
+
+A model that had written none of these changes ran each test again in its earlier form, from the history. The lists above describe their own time.
+
+| Loosening | Result in the earlier form | Test now |
+|---|---|---|
+| Two labs that disagree name the canary at over 90 of 150 instants | **Failed:** [the status named an election](bugs/status-hides-disputed-canary.md). Fixed | The fixed instant, and over 140 of 150. The others must name the restore or the missing majority |
+| The only fast link has six steps instead of three | **Fails** for the third member: [it needs four](bugs/fast-link-is-found-late.md) | That case is a strict xfail. The first, third and fourth member have three, four and five steps |
+| Muon's gradient has the bits of AdamW's, only without clipping | Failed, and the test was wrong: Muon's clipped gradient is 0.91 of AdamW's by design, not 0.97 | Both cases, with the same tolerance |
+| A delay of all hosts, with 36 shards and a smaller cap | Failed in its set-up: with an ample cap, four hosts keep totals, not six | The old sizes with four totals, 24 shards with six, and the later case. The assertions are the same |
+| An outage at 0.08 s instead of 0.11 s | Failed in its set-up: `advance_time` rounds up to 0.15 s, when no worker computes | Exactly 0.05, 0.10 and 0.11 s. The first two are what 0.02 and 0.08 gave |
+| The second step's reference for outliers; the disputed sample without a warm-up step | Pass | Restored in test_first_step.py, beside their successors |
+| A lab with a faster CPU among unmeasured links; one warm-up step before a cut link | Pass | Both forms |
+| A peer with a quarter of the CPU may own 9 chunks | Passes: it owns 1 | At most 8 again |
+| The smallest cap, without two kills of one kind | Passes | Two caches and then two aggregators are killed, at both caps |
+| A flip at `gather` waits for the previous update | Passes: no gather of that scenario overlaps an update any more | No wait. A further test slows a follower until they overlap |
+| Pool seed 8238 need not throttle a worker | Passes, but only through its draws | Unchanged: the direct injection has the same assertions |
+| The promise check accepts any `KeyboardInterrupt` traceback that is a process's only output | | Only if the driver sent SIGINT to that process before it had a socket |
+| The soak counts no files in `tensorboard/` and `timeline/` | They grow by design | At most one for each start, and 600 |
+| The check's `reference` has 30 minutes instead of 10 | | 10 again, except in the soak |
+
+Not restored:
+
+- Tests with a custom model's workers need cgroups, since the product refuses such workers without one.
+- The driver's reset of SIGINT makes the check stricter, and the selection of `make test` changes no test.
+- The windows of `benchmarks/firewalled.py` only average step times, and enter no verdict. The published figures come from the shorter ones.
+
+## Tests that changed after commit 4aa466f6
+
+The same model compared these with that commit.
+
+| Change | Verdict |
+|---|---|
+| test_numerics_versions.py writes a vote digest into its fixture, and expects version 6 | As strict. An earlier release's lone member now needs that digest, and test_earlier_lone_member.py tests the refusal. No checksum changed |
+| test_released_meshes.py | Stricter: five more directories, and the same three checksums |
+| test_plan.py compares Muon with AdamW at equal resolutions | As strict: the case of 16 is the old one, with its limit |
+| `test_a_sample_outlasts_the_steps_that_do_not_wait_for_it` allows 2.3 shard times | Needed: a pool without spares now waits for an overdue audit. Only every third step has that limit, and the cases with a spare or without such audits keep 1.3 |
+| The test of freed spill buffers keeps every seventh, not every second | Needed for buffers of 1 MiB, since holes are now aligned blocks of 2 MiB. Restored for buffers of 4 MiB, with the same limit |
+| Pool tests inject medians, and so skip a first step's audits | Without them, 50 of the 446 cases in those files fail. Those that were traced require no earlier audit, bound a step that has none, or wait for sums that a first step withholds. They keep the medians. test_first_step.py adds real first steps: behind a firewall, with late workers, at the smallest cap, and with real workers that fail. Its limits allow the two audits |
+
+A simulated first step takes three shard times, even with 20 spare workers, since the verifier repeats two tasks in turn.

@@ -136,3 +136,22 @@ The second column's cause was not isolated. Muon enlarges the small singular val
 
 With the first fixes of identifiers, audits, spill files and numerics after 4aa466f6, `--workload soak --seconds 3900` committed 14,763 steps under 2,963 faults, on a machine
 with load averages of 20 to 100. Its checker found no violation, and rejected all 13 tampered copies. The later fixes of access, starts, halts and audits were not in that code.
+
+## Older reports of stalls, crashes and false reports
+
+A model compared the journal's remaining admissions of these kinds with the code. Except where a row names a run, it only read.
+
+| Report | Verdict |
+|---|---|
+| EACCES or EPERM from a write ends a running peer | A bug, reproduced and [fixed](bugs/write-without-permission-ends-peer.md) |
+| Retracted shards that move to another lab count as useful twice | A bug, and [still open](bugs/repeated-shards-count-as-useful-twice.md) |
+| `log` stops silently at a corrupt entry; `verify` passes a reference run's truncated log, or rejects an abandoned download; `export` refuses a log that is ahead of its state | Fixed since: `check_log`, and the log's `held_step` |
+| An attempt waits for weights through a throttled aggregator; link estimates outlast a slowdown | Fixed since. With an aggregator 40 times slower, the attempts moved and the step took 32 to 34 s instead of 9, in three simulated seeds |
+| The only computing host's non-finite gradient halts the run | The verifier now repeats it. The same fault twice on the peer's machine is a known issue |
+| `log` omits a lone member's voted step; no held-out loss while its record is lost | Nothing false is shown, and no promise covers them |
+| A `readmit` that is repeated after a lost reply exits with 2 | Its message is true: the host is no longer listed |
+| ESTALE for over 3 s on a read outside the disk queue | The peer can exit sooner than the minute that writes get. Nothing is lost, and a restart is the remedy either way |
+| `upgrade --withdraw` without a majority; rescue advice without the other labs | Each message states its caveat |
+| A custom model's compiled variants or fp32 LSTM exceed the plan | The kernel still enforces the cap, and the pool takes a smaller plan |
+| Waits for a majority, a lost record, a departed member, approvals, disk space, or another backend's listing; a lagging peer that misses a halt; a suspect name that stays listed; a healthy host that a faulty peer machine excludes; different initial weights | Designs: progress would need evidence that the peer lacks |
+| False `slow_link` verdicts and failed probes, idle pools, a peer that the others outrun, tasks that return to paused workers, slow links, large pools, and the estimates of `plan` and `doctor` | Speed, or stated estimates. No result depends on them |

@@ -77,15 +77,20 @@ def test_the_limit_is_lowered_only_as_far_as_the_state_in_memory_allows(tmp_path
             assert str(tmp_path) in get_mapped_path(array)
 
 
-def test_spilled_buffers_keep_their_bytes_while_their_neighbors_are_freed(tmp_path, full_budget):
-    payloads = [os.urandom(MIB + 1001 * index) for index in range(50)]
+@pytest.mark.parametrize(
+    ("byte_count", "buffer_count", "stride"), [(MIB, 50, 7), (2 * HOLE_BYTES, 22, 2)]
+)
+def test_spilled_buffers_keep_their_bytes_while_their_neighbors_are_freed(
+    tmp_path, full_budget, byte_count, buffer_count, stride
+):
+    payloads = [os.urandom(byte_count + 1001 * index) for index in range(buffer_count)]
     buffers = [retain_buffer(payload) for payload in payloads]
     assert all(str(tmp_path) in get_mapped_path(buffer) for buffer in buffers)
-    tails = [np.frombuffer(buffer, np.uint8)[7:].view(np.int8) for buffer in buffers[::7]]
+    tails = [np.frombuffer(buffer, np.uint8)[7:].view(np.int8) for buffer in buffers[::stride]]
     allocated_bytes = count_spilled_bytes(tmp_path)
     del buffers
     wait_until(lambda: count_spilled_bytes(tmp_path) <= allocated_bytes - 20 * MIB)
-    assert [tail.tobytes() for tail in tails] == [payload[7:] for payload in payloads[::7]]
+    assert [tail.tobytes() for tail in tails] == [payload[7:] for payload in payloads[::stride]]
 
 
 def test_no_hole_shares_a_folio_with_a_buffer(tmp_path, full_budget):

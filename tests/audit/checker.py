@@ -3,6 +3,7 @@
 import re
 import signal
 import statistics
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from tests.audit.mesh import NAMES, SNAPSHOT_INTERVALS
 
 MAX_KEPT_INTERVALS = 6
 """Two intervals of gradients, and four more while another peer fetches old data."""
+MAX_TIMELINE_FILES = 600
+"""The last 200 steps. Skipped steps leave older files until a multiple of 200 is applied."""
 CORE_TOLERANCE = 1.15
 """The kernel counts in ticks, and under an rlimit the workers' event threads are not limited."""
 MIN_HELPER_CPU_S = 0.2
@@ -93,6 +96,7 @@ def find_violations(events: list[dict]) -> Iterator[str]:
     yield from find_false_accusations(events)
     yield from find_lost_steps(events)
     yield from find_tracebacks(events)
+    yield from find_excess_files(events)
     for growth in measure_growth(events):
         constant, per_step = GROWTH_LIMITS[growth.key]
         if growth.late - growth.early > constant + per_step * growth.step_count:
@@ -119,17 +123,32 @@ def find_false_accusations(events: list[dict]) -> Iterator[str]:
 
 def find_tracebacks(events: list[dict]) -> Iterator[str]:
     """Only a SIGINT during Python's imports may print one, as its process's only output."""
-    latest_lines, processes = {}, []
+    latest_lines, processes, interrupted_ids = {}, [], set()
     for event in events:
         if event["kind"] == "start":
             latest_lines[event["name"]] = []
             processes.append((event, latest_lines[event["name"]]))
         elif event["kind"] == "output" and re.match(r"\S|.*Traceback", event["line"]):
             latest_lines[event["name"]].append(event["line"])
+        elif event["kind"] == "stop" and event["signal"] == signal.SIGINT and not event["ready"]:
+            interrupted_ids.add(id(latest_lines[event["name"]]))
     for start, lines in processes:
         is_interrupted = lines == ["Traceback (most recent call last):", "KeyboardInterrupt"]
-        if not is_interrupted and any("Traceback" in line for line in lines):
+        is_exempt = is_interrupted and id(lines) in interrupted_ids
+        if not is_exempt and any("Traceback" in line for line in lines):
             yield f"a process raised an exception: {start}"
+
+
+def find_excess_files(events: list[dict]) -> Iterator[str]:
+    """TensorBoard has a file for each start, and the timeline one for each recent step."""
+    start_counts = Counter()
+    for event in events:
+        if event["kind"] == "start":
+            start_counts[event["name"]] += 1
+        elif event["kind"] == "files":
+            limits = {"tensorboard": start_counts[event["name"]], "timeline": MAX_TIMELINE_FILES}
+            if event["count"] > limits[event["directory"]]:
+                yield f"at {event['time']} s: a directory has too many files: {event}"
 
 
 def find_lost_steps(events: list[dict]) -> Iterator[str]:

@@ -81,6 +81,7 @@ class ProgressError(Exception):
 class Mesh:
     worker_counts = WORKER_COUNTS
     addressed_names = NAMES
+    reference_timeout_s = 10 * TIMEOUT_S
 
     def __init__(self, directory: Path, seed: int, workload: Workload) -> None:
         self.directory, self.random, self.workload = directory, random.Random(seed), workload
@@ -115,7 +116,7 @@ class Mesh:
         process = await asyncio.create_subprocess_exec(
             *COMMAND, *arguments, cwd=self.directory, stdout=PIPE, stderr=PIPE
         )
-        timeout_s = 30 * TIMEOUT_S if arguments[0] == "reference" else TIMEOUT_S
+        timeout_s = self.reference_timeout_s if arguments[0] == "reference" else TIMEOUT_S
         timer = asyncio.get_running_loop().call_later(timeout_s, process.kill)
         output, error = (data.decode() for data in await process.communicate())
         timer.cancel()

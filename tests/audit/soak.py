@@ -5,18 +5,20 @@ They are paused and cut off, and the checker limits the growth of their resource
 
 import asyncio
 import contextlib
+import itertools
+import os
 import re
 from pathlib import Path
 
 from tests.audit import faults, pipelined
-from tests.audit.mesh import NAMES, RELAY
+from tests.audit.mesh import NAMES, RELAY, TIMEOUT_S
 from tests.audit.processes import list_descendants, list_descriptor_targets, read_process_file
 
 PERSISTENT_NAMES = "ad"
 """a relays for others and loses workers. d has no address, and no fault aims at its worker."""
 SAMPLE_INTERVAL_S = 5
 UNCOUNTED_DIRECTORY_NAMES = ("timeline", "tensorboard")
-"""They have a file for each of the last 200 steps, and for each start. Only their bytes count."""
+"""They have a file for each of the last 200 steps, and for each start, and so their own limits."""
 STATE_FILE_NAME = re.compile(r"(snapshot|checkpoint|gradient|partial)-")
 
 
@@ -42,6 +44,9 @@ def measure_directory(directory: Path) -> dict[str, int]:
 
 
 class SoakMesh(pipelined.PipelinedMesh):
+    reference_timeout_s = 30 * TIMEOUT_S
+    """The reference run repeats an hour of steps."""
+
     async def start_processes(self) -> None:
         await super().start_processes()
         self.tasks.append(asyncio.create_task(self._sample_usage()))
@@ -58,6 +63,10 @@ class SoakMesh(pipelined.PipelinedMesh):
                     largest = usages.setdefault(f"largest descendant of {name}", usage)
                     largest.update({key: max(largest[key], usage[key]) for key in usage})
             self.record_event("usage", step=self.reported_step, usages=usages)
+            for name, directory_name in itertools.product(NAMES, UNCOUNTED_DIRECTORY_NAMES):
+                with contextlib.suppress(FileNotFoundError):
+                    count = len(os.listdir(self.directory / name / directory_name))
+                    self.record_event("files", name=name, directory=directory_name, count=count)
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
 

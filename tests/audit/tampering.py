@@ -30,6 +30,7 @@ CHANGES = {
     "false exclusion": Change("status", lambda _: {"excluded_hosts": {"a": ""}}, "healthy"),
     "exception": Change("output", lambda _: {"line": "Traceback"}, "exception"),
     "lost amendment": Change("amendments", lambda _: {"committed": None}, "amendments"),
+    "leaked files": Change("files", lambda event: {"count": event["count"] + 1000}, "many files"),
     "unused feature": Change("feature", lambda _: {"count": 0}, "lacks"),
 }
 

@@ -55,7 +55,7 @@ def test_no_process_exceeds_the_smallest_cap_while_owners_die(tmp_path, keeps_we
     cap_mib = find_smallest_cap(run, is_sufficient)
     with run_external_pool(path, worker_memory=f"{cap_mib}MiB") as pool:
         pilot, killed_pids = pool.start_pilot("worker", "--workers", 2), set()
-        for id_prefix in ("cache-0", "aggregator"):
+        for id_prefix in ("cache-0", "cache-0", "aggregator", "aggregator"):
             kill_process(pool, pilot, id_prefix, 2, killed_pids)
         for pid in pilot.list_ready_pids():
             with contextlib.suppress(OSError, IndexError):  # The process has exited.

@@ -189,8 +189,9 @@ def test_links_that_show_a_common_slowdown_at_different_times_count_as_equal():
     assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4)
 
 
-def test_unmeasured_links_have_the_rate_of_the_lan_so_a_slower_cpu_loses_few_chunks():
-    costs = [3e-9, 3e-9, 3e-9, 5e-9]
+@pytest.mark.parametrize("first_cost", [1e-9, 3e-9])
+def test_unmeasured_links_have_the_rate_of_the_lan_so_a_slower_cpu_loses_few_chunks(first_cost):
+    costs = [first_cost, 3e-9, 3e-9, 5e-9]
     speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
     assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4, abs=0.05)
 

@@ -13,11 +13,12 @@ from tests.mesh.test_progress import start_mesh
 @pytest.mark.parametrize(
     ("cause", "expected_text"), [("uplink", "from p02"), ("downlink", "on the links to p02")]
 )
-def test_every_peer_names_the_lab_whose_link_delays_the_step(cause, expected_text):
+@pytest.mark.parametrize("step_count", [1, 4])
+def test_every_peer_names_the_lab_whose_link_delays_the_step(step_count, cause, expected_text):
     mesh = start_mesh((4,) * 5)
     for peer in mesh.peers:
         peer.lab.shard_s = 3.0
-    mesh.run_steps(4)  # Until the estimates have followed, the leader repeats shards.
+    mesh.run_steps(step_count)
     assert mesh.world.run_until(
         lambda: mesh.peers[0].node.steps.get_step(mesh.step + 1).is_complete, 20
     )

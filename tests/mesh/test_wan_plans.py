@@ -53,7 +53,7 @@ def test_a_peer_with_a_quarter_of_the_cpu_loses_chunks_first():
     mesh.run_steps(6)
     assert all(all(mesh.count_shards(step)) for step in mesh.plans)
     *other_counts, slow_count = (len(mesh.plans[6].owners[peer.name]) for peer in mesh.peers)
-    assert len(mesh.plans[1].owners["p03"]) == 12 and slow_count <= 9 < min(other_counts)
+    assert len(mesh.plans[1].owners["p03"]) == 12 and slow_count < 9 < min(other_counts)
 
 
 def test_a_lab_that_cannot_keep_up_is_named_with_the_batch_that_it_needs():
@@ -83,13 +83,22 @@ def test_relays_own_the_chunks_and_a_killed_one_drops_no_other_lab(is_leader):
     assert [mesh.count_shards(step).count(0) for step in (4, 5)] == [1, 1]
 
 
-@pytest.mark.parametrize("index", [0, 2])
-def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index):
+LATE_PROBE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after step 1, the leader probes one lab a step"
+)
+
+
+@pytest.mark.parametrize(
+    ("index", "step"), [(0, 3), pytest.param(2, 3, marks=LATE_PROBE), (2, 4), (3, 5)]
+)
+def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index, step):
     mesh = create_mesh([Lab(link_share=1.0 if i == index else 0.2) for i in range(4)])
-    mesh.run_steps(6)
+    mesh.run_steps(step)
     peer = mesh.peers[index]
     speed = peer.node.get_peers()[peer.name].speed
     assert (speed.uplink.bytes_per_s or 0) > 0.5 * mesh.bytes_per_s
+    assert len(mesh.plans[step].owners[peer.name]) > 20
+    mesh.run_steps(6 - step)
     assert len(mesh.plans[6].owners[peer.name]) > 20
 
 

@@ -41,6 +41,16 @@ def test_shards_that_two_labs_deliver_are_useful_once(delivering_names):
     assert repeated_s == 8 * (len(delivering_names) - 1)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a heartbeat's shard count does not name its step"
+)
+def test_retracted_shards_that_move_to_another_lab_are_useful_once():
+    assignments = (ShardAssignment("a", (0, 2)), ShardAssignment("b", (2, 4)))
+    core_times = {"a": CoreTime(10, 8, shard_count=4), "b": CoreTime(10, 4, shard_count=2)}
+    labs = WorkLedger(0.0).close_step(Plan(1, (Ballot(1, "a"), 2), assignments, {}), 4, core_times)
+    assert sum(lab.useful_core_seconds for lab in labs.values()) == 8
+
+
 def test_the_work_of_each_lab_survives_a_restart(tmp_path):
     run = create_run(tmp_path, steps=12)
     launcher = LauncherConfig(worker_memory="1GB")

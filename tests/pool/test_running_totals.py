@@ -12,7 +12,7 @@ from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 from burstmesh.training import partial
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import reducer
-from tests.support.pool_simulation import SHARD_S, SimulatedPool
+from tests.support.pool_simulation import AMPLE_CAP_BYTES, SHARD_S, SimulatedPool
 
 HOST_COUNT, CORE_COUNT = 3, 2
 ROUND_SHARDS = HOST_COUNT * CORE_COUNT
@@ -177,11 +177,15 @@ def test_attempts_whose_sums_exceed_their_memory_still_form_one_gradient():
     assert simulated.counters["group"] == 1
 
 
-def test_a_delay_of_all_hosts_costs_no_total_and_no_attempt():
+@pytest.mark.parametrize(
+    ("shard_count", "cap_bytes", "total_count"),
+    [(24, AMPLE_CAP_BYTES, 4), (24, 2 * 10**9, 6), (36, 2 * 10**9, 6)],
+)
+def test_a_delay_of_all_hosts_costs_no_total_and_no_attempt(shard_count, cap_bytes, total_count):
     profile = {"workers_per_machine": 2, "core_count": 2, "has_host_aggregators": True}
-    simulated = SimulatedPool(36, workers=12, profile=profile, cap_bytes=2 * 10**9)
+    simulated = SimulatedPool(shard_count, workers=12, profile=profile, cap_bytes=cap_bytes)
     simulated.start_step()
-    simulated.wait_until(lambda: len(list_totals(simulated)) == 6)
+    simulated.wait_until(lambda: len(list_totals(simulated)) == total_count)
     for index, machine in enumerate(simulated.launcher.machines):
         for worker in (w for w in simulated.launcher.workers.values() if w.machine is machine):
             worker.process.pause()

@@ -37,7 +37,7 @@ def test_a_dispatch_estimates_each_attempt_a_few_times(workers_per_machine, monk
     assert max(call_counts) < 8 * WORKER_COUNT
 
 
-@pytest.mark.parametrize("pause_s", [0.02, 0.08])
+@pytest.mark.parametrize("pause_s", [0.05, 0.1, 0.11])
 def test_an_outage_of_busy_and_idle_workers_costs_one_round(monkeypatch, pause_s):
     """The report interval is that of 1,000 workers. Each further round would take another one."""
     monkeypatch.setattr(estimates, "_MAX_REPORTS_PER_S", 64)
@@ -45,7 +45,7 @@ def test_an_outage_of_busy_and_idle_workers_costs_one_round(monkeypatch, pause_s
     simulated = create_warm_pool(48, 2, workers=64, shard_s=0.1, profile=profile)
     assert simulated.pool.estimator.report_interval_s == 1
     simulated.start_step()
-    simulated.advance_time(pause_s)
+    simulated.world.run_events(simulated.world.time + pause_s)  # `advance_time` rounds up.
     paused = list(simulated.launcher.workers.values())[::2]
     assert 0 < len(set(simulated.get_computing_workers()).intersection(paused)) < len(paused)
     for worker in paused:

@@ -77,8 +77,6 @@ def run_at_event(peer, event_name, action):
 
 def flip_at_event(simulation, peer, target, event_name):
     def flip_and_record():
-        if event_name == "gather" and peer.node.replica._is_applying:
-            return False  # The previous step's update could round the bit away.
         if is_flipped := flip_bit(peer.node, target, simulation.world.random):
             simulation.checker.record_memory_fault(peer)
         return is_flipped
@@ -118,6 +116,25 @@ def test_peer_restores_itself_after_a_flipped_bit(member_count, is_leader, targe
     simulation = start_simulation(member_count)
     peer, _ = select_peer(simulation, is_leader)
     flip_at_event(simulation, peer, target, event_name)
+    simulation.finish_run()
+    assert_only_faulty_peer(simulation, peer)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_bit_that_flips_at_a_gather_during_the_previous_update(member_count):
+    simulation = start_simulation(member_count)
+    peer, _ = select_peer(simulation, is_leader=False)
+    peer.process.job_duration_s *= 100
+
+    def flip_significant_bit():
+        """The update may round a lower bit away, which leaves the right state."""
+        replica = peer.node.replica
+        if replica._is_applying:
+            replica.state.second_moment.view(np.uint32)[0] ^= 1 << 26
+            simulation.checker.record_memory_fault(peer)
+        return replica._is_applying
+
+    run_at_event(peer, "gather", flip_significant_bit)
     simulation.finish_run()
     assert_only_faulty_peer(simulation, peer)
 

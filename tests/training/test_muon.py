@@ -209,16 +209,20 @@ def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
         assert list_checksums(tmp_path / f"fork-{step}") == list_checksums(tmp_path / "expected")
 
 
-def test_gradient_has_the_bits_of_adamw_and_the_state_is_smaller(tmp_path):
+@pytest.mark.parametrize(("clip_norm", "gradient_ratio"), [(100.0, 0.97), (1.0, 0.91)])
+def test_gradient_has_the_bits_of_adamw_and_the_state_is_smaller(
+    tmp_path, clip_norm, gradient_ratio
+):
+    """Only Muon's quantum follows the clipping factor, so its clipped gradients are smaller."""
     sizes = []
     for name in ("adamw", "muon"):
-        optimizer = {"name": name, "learning_rate": 1e-6, "clip_norm": 100.0}
+        optimizer = {"name": name, "learning_rate": 1e-6, "clip_norm": clip_norm}
         optimizer["gradient_resolution"] = 16
         run = create_run(tmp_path, steps=16, optimizer=optimizer)
         run_reference(run, tmp_path / name, 1)
         paths = (tmp_path / name / "data" / f"{prefix}-16" for prefix in ("gradient", "snapshot"))
         sizes.append([path.stat().st_size for path in paths])
-    assert np.divide(sizes[1], sizes[0]) == pytest.approx([0.97, 0.72], abs=0.04)
+    assert np.divide(sizes[1], sizes[0]) == pytest.approx([gradient_ratio, 0.72], abs=0.04)
 
 
 _CUSTOM_SOURCE = """
