@@ -1,7 +1,6 @@
 """`prepare --format chat` keeps every field of a record in its place, or refuses the record."""
 
 import json
-import re
 from pathlib import Path
 
 import numpy as np
@@ -49,8 +48,8 @@ def prepare_texts(record, template=None, **options):
     return [decoder.decode(items, False) for items in (ids, np.compress(mask, ids).tolist())]
 
 
-def read_chat_format():
-    return parse_prepare_state(Path("chats/prepare.json").read_bytes(), "").chat_format
+def read_chat_format(directory="chats"):
+    return parse_prepare_state(Path(directory, "prepare.json").read_bytes(), "").chat_format
 
 
 def edit_config(**changes):
@@ -75,6 +74,12 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
         ({"system": "A", "messages": [QUESTION | {"role": "system"}, ANSWER]}, None, "'system'"),
         ({"messages": None, "system": "A", "prompt": "B", "completion": "C"}, None, "no place"),
         ({"messages": [QUESTION, ANSWER | {"train": False}]}, None, '"weight": 0'),
+        (
+            {"messages": [QUESTION, ANSWER | {"content": [PARTS[0] | {"train": False}]}]},
+            None,
+            "part",
+        ),
+        ({"messages": [QUESTION, ANSWER | {"content": [PARTS[0] | {"weight": 0}]}]}, None, "part"),
         ({"messages": [QUESTION, ANSWER | {"thinking": "Hm."}]}, None, "omits the reasoning"),
         ({"messages": [QUESTION, REASONING]}, LAST_PIECE, "omits message 2"),
         ({"messages": [QUESTION, REASONING] * 2}, LAST_PIECE, 'omits message 2.*"weight": 0'),
@@ -97,6 +102,11 @@ LAST_PIECE = build_template("{{ m.content.split('</think>')[-1] }}")
             {"messages": [QUESTION, create_call(ARGUMENTS, "I get the tide:")]},
             build_template("{{ m.tool_calls | tojson if m.tool_calls else m.content }}"),
             "omits message 2",
+        ),
+        (
+            {},
+            build_template(preamble="{% if false %}{% generation %}{% endgeneration %}{% endif %}"),
+            "has no tags",
         ),
         ({}, build_template(ending="\n"), "would not learn to stop"),
         (
@@ -173,14 +183,12 @@ def test_arguments_under_another_key_are_rendered_or_refused(call):
 
 
 @pytest.mark.parametrize("arguments", [{}, "{}", ARGUMENTS, json.dumps(ARGUMENTS)])
-def test_call_may_have_metadata_and_repeat_its_arguments(arguments, capsys):
+def test_call_may_have_metadata_and_repeat_its_arguments(arguments):
     decoded = json.loads(arguments) if isinstance(arguments, str) else arguments
     answer = create_call(arguments, "")
     answer["tool_calls"][0] |= {"extra_content": {"signature": "Cvc"}, "args": decoded}
     _, targets = prepare_texts({"messages": [QUESTION, answer] * 2}, JSON_CALLS)
     assert targets == f"get_tide{json.dumps(decoded)}<|end|>" * 2
-    warned_fields = re.findall("omits the field '(.*?)'", capsys.readouterr().err)
-    assert warned_fields == ["tool_calls.extra_content"]
 
 
 @pytest.mark.parametrize("details", [DETAILS, json.dumps(DETAILS)])
@@ -196,13 +204,41 @@ def test_reasoning_may_be_repeated_in_other_fields(details):
     assert prepare_texts({"messages": [QUESTION, answer]}, template)[1].startswith("Hm. Yes.This")
 
 
-def test_omitted_text_of_an_unknown_field_is_reported_once(capsys):
-    answer = ANSWER | {"notes": [{"text": "Hm."}], "style": "Brief.", "score": 1, "id": "a"}
-    template = build_template("{{ m.style }}{{ m.content }}")
-    prepare_records([{"messages": [QUESTION, answer]}] * 2, template)
-    assert re.findall("omits the text of the message field '(.*?)'", capsys.readouterr().err) == [
-        "notes"
-    ]
+@pytest.mark.parametrize(
+    ("question", "answer", "name"),
+    [
+        ({}, {"notes": [{"text": "Hm."}]}, "notes"),
+        ({}, {"final_answer": "42"}, "final_answer"),
+        ({"context": "A text."}, {}, "context"),
+        ({"style": {"name": "Slow."}}, {}, "style"),
+        ({}, {"style": {"name": "Brief.", "example": "Yes."}}, "style"),
+        ({}, {"tool_calls": [{"name": "f", "arguments": {}, "kwargs": [2]}]}, "tool_calls.kwargs"),
+    ],
+)
+def test_omitted_text_of_an_unknown_field_is_refused(question, answer, name):
+    calls = "{% for c in m.tool_calls %}{{ c.name }}{{ c.arguments }}{% endfor %}"
+    template = build_template(
+        "{{ m.style.name if m.role == 'assistant' }}{{ m.content }}" + calls,
+    )
+    valid = {"messages": [QUESTION, ANSWER | {"style": {"name": "Brief."}}]}
+    records = [valid, {"messages": [QUESTION | question, valid["messages"][1] | answer]}]
+    with pytest.raises(InputError, match=f"line 2: .*omits text .*add --allow-omitted {name}$"):
+        prepare_records(records, template)
+    assert len(prepare_records(records, template, allow_omitted=(name,))) == 2
+
+
+def test_metadata_and_repeated_text_may_be_omitted():
+    metadata = {"id": "a", "message_id": "b", "turnId": "c", "language": "en", "score": 1}
+    metadata |= {"metadata": {"timestamp": "10:30"}, "note": " ", "raw": ANSWER["content"]}
+    assert prepare_texts({"messages": [QUESTION, ANSWER | metadata]})[1] == "This one.<|end|>"
+
+
+def test_omitted_field_is_not_skipped_as_malformed():
+    answers = (ANSWER, ANSWER | {"country": "Peru", "state": "Lima"})
+    Path("a.jsonl").write_text("\n".join(json.dumps({"messages": [QUESTION, a]}) for a in answers))
+    command = ("prepare", "a.jsonl", "--format=chat", "--tokenizer=./source", "--output=chats")
+    error = run_cli(*command, "--skip-malformed", expected_status=2).stderr
+    assert "all 2 conversations" in run_cli(*command, *error.split(", add ")[1].split()).stderr
 
 
 @pytest.mark.parametrize(
@@ -279,6 +315,31 @@ def test_token_that_also_ends_the_reasoning_is_no_stop_token():
     _, targets = prepare_texts(record, build_template(body, ending))
     assert targets == "This one.<|end|>Hm.<|end|>This one.<|endoftext|>"
     assert read_chat_format().stop_tokens == ["<|endoftext|>"]
+    prepare_records(
+        [record, {"messages": [QUESTION, ANSWER, QUESTION]}],
+        build_template(body, ending),
+        output="other",
+    )
+    assert read_chat_format("other").stop_tokens == ["<|endoftext|>"]
+
+
+@pytest.mark.parametrize(
+    ("body", "expected"),
+    [
+        (
+            "{{ m.thinking }}{% generation %}{{ m.content }}<|end|>{% endgeneration %}",
+            "This one.<|end|>" * 2,
+        ),
+        (
+            "{% if loop.last %}{% generation %}{{ m.thinking }}{{ m.content }}<|end|>"
+            "{% endgeneration %}{% else %}{{ m.thinking }}{{ m.content }}<|end|>{% endif %}",
+            "Hm.This one.<|end|>",
+        ),
+    ],
+)
+def test_tags_may_leave_a_part_of_the_answers_as_context(body, expected):
+    record = {"messages": [QUESTION, ANSWER | {"thinking": "Hm."}] * 2}
+    assert prepare_texts(record, build_template(body, ""))[1] == expected
 
 
 def test_token_that_only_a_class_defines_is_supplied_or_refused():
@@ -332,3 +393,9 @@ def test_document_masking_does_not_divide_rendered_chats(name, end_token, is_ref
             open_chats(document_masking=True)
     options = {"separator_token_id": 0} if is_refused else {}
     assert open_chats(document_masking=True, **options)[1].streams[0].sequence_count
+
+
+def test_field_that_is_empty_or_repeats_the_content_may_be_omitted():
+    messages = [QUESTION | {"functions": "[]", "files": "{}"}, REASONING | {"thinking": "Hm."}]
+    _, targets = prepare_texts({"messages": messages, "functions": "[]"}, build_template())
+    assert targets == REASONING["content"] + "<|end|>"

@@ -5,21 +5,30 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
 from burstmesh.config.run import RunConfig
 from burstmesh.data.files import File, NoMatchError
-from burstmesh.data.formats import MASK_SUFFIX, describe_tokens, find_companion, list_token_files
+from burstmesh.data.formats import (
+    CHAT_FORMAT,
+    MASK_SUFFIX,
+    describe_tokens,
+    find_companion,
+    list_token_files,
+)
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
 from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
-from burstmesh.data.tokenizer_comparison import copy_rules, describe_vocabulary_difference
+from burstmesh.data.tokenizer_comparison import (
+    Vocabulary,
+    copy_rules,
+    describe_vocabulary_difference,
+)
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -39,6 +48,11 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """The last one that has a template."""
     sampled_ids: list[int] = []
     """With `has_special_tokens`, the added tokens that occur at either end of the source."""
+    inner_ids: list[int] = []
+    final_ids: list[int] = []
+    """These two are those of all its `ChatFormat`s."""
+    template_tokens: dict[int, str] = {}
+    """By id, the added tokens that the templates of `chat_format` spell, or that were sampled."""
 
 
 @dataclass(frozen=True)
@@ -59,21 +73,41 @@ def describe_source(
     run: RunConfig, files: Sequence[File], corpora: Sequence[PreparedCorpus]
 ) -> SourceFormat:
     """`corpora` are the prepared ones among the `files` of a source."""
-    answer_stop_ids: list[int] = []
-    chat_format, sampled_ids = None, []
+    answer_stop_ids, inner_ids, final_ids = list[int](), list[int](), list[int]()
+    chat_format, sampled_ids, unscanned_tokenizer = None, [], None
+    chat_tokens: dict[int, AddedToken] = {}
     for corpus in corpora:
         if chat := corpus.chat_format:
-            chat_format = chat if chat.template or chat.tool_template else chat_format
+            if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
+                chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
+            inner_ids += chat.inner_ids
+            final_ids += chat.final_ids
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
             answer_stop_ids[:0] = [index for index in ids if index is not None]
             if not chat.stop_ids:  # Up to version 4, `prepare` tried only an answer of text.
-                answer_stop_ids += _sample_answer_stop_ids(files, run, corpus.tokenizer)
+                final_ids += answer_stop_ids[:1]
+                unscanned_tokenizer = corpus.tokenizer
+    if unscanned_tokenizer:
+        answer_stop_ids += _scan_answer_stop_ids(files, run, unscanned_tokenizer)
     if has_special_tokens := any(corpus.has_special_tokens for corpus in corpora):
         added_ids = {i for corpus in corpora for i in corpus.tokenizer.get_added_tokens_decoder()}
         sampled_ids = sorted(added_ids.intersection(_count_tokens(files, run)))
     separator_ids = [_get_separator_id(corpus.tokenizer, corpus.eos_token) for corpus in corpora]
+    texts = f"{chat_format.template}{chat_format.tool_template}" if chat_format else ""
+    template_tokens = {
+        i: token.content
+        for i, token in chat_tokens.items()
+        if i in sampled_ids or token.content in texts
+    }
     return SourceFormat(
-        separator_ids, answer_stop_ids, has_special_tokens, chat_format, sampled_ids
+        separator_ids,
+        answer_stop_ids,
+        has_special_tokens,
+        chat_format,
+        sampled_ids,
+        inner_ids,
+        final_ids,
+        template_tokens,
     )
 
 
@@ -100,13 +134,15 @@ def find_document_format(
     ]
     prefix_ids = get_prefix_ids(tokenizer)
     stated_ids = [] if run.data.separator_token_id is None else [run.data.separator_token_id]
-    files, corpora, formats, errors = _read_sources(run, source_changes, recorded_formats)
+    files, corpora, named_formats, errors = _read_sources(
+        run, tokenizer, source_changes, recorded_formats
+    )
+    formats = list(named_formats.values())
     corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_formats = [item.chat_format for item in formats if item.chat_format]
-    chat_format = chat_formats[-1] if chat_formats else None
+    chat_format = _select_chat_format(run, tokenizer, named_formats)
     try:
         if failures:
             raise failures[0]
@@ -138,7 +174,11 @@ def find_document_format(
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        separator_ids = [index for item in reversed(formats) for index in item.answer_stop_ids]
+        early_ids = {index for item in formats for index in item.inner_ids}
+        early_ids -= {index for item in formats for index in item.final_ids}
+        separator_ids = [
+            i for f in reversed(formats) for i in f.answer_stop_ids if i not in early_ids
+        ]
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         separator_ids += declared_ids if any(item.has_special_tokens for item in formats) else []
@@ -160,16 +200,36 @@ def find_document_format(
     return DocumentFormat(corpus_prefix_ids, given_ids or separator_ids or found_ids[:1])
 
 
+def _select_chat_format(
+    run: RunConfig, tokenizer: Tokenizer, formats: Mapping[str, SourceFormat]
+) -> ChatFormat | None:
+    """Return that of the last source with a template, among those with a weight if there is one."""
+    sources = sorted(run.data.list_sources(), key=lambda item: item.weight > 0)
+    for source in reversed(sources):
+        if (source_format := formats.get(source.name)) and source_format.chat_format:
+            for index, token in source_format.template_tokens.items():
+                if (other := tokenizer.id_to_token(index)) not in (None, token):
+                    raise InputError(
+                        f"its id {index} is {other!r}, but the chat template of source "
+                        f"{source.name!r} needs {token!r}, as in the tokenizer that prepared it"
+                    )
+            return source_format.chat_format
+    return None
+
+
 def _read_sources(
-    run: RunConfig, source_changes: Mapping[str, str], recorded_formats: Mapping[str, SourceFormat]
-) -> tuple[list[File], list[PreparedCorpus], list[SourceFormat], list[InputError]]:
+    run: RunConfig,
+    tokenizer: Tokenizer,
+    source_changes: Mapping[str, str],
+    recorded_formats: Mapping[str, SourceFormat],
+) -> tuple[list[File], list[PreparedCorpus], dict[str, SourceFormat], list[InputError]]:
     """Return the files and prepared corpora of the readable sources, and all known formats.
 
     Also return the errors of the sources that are neither readable nor recorded.
     """
     files: list[File] = []
     corpora: dict[str, PreparedCorpus] = {}
-    formats, errors = [], []
+    formats, errors = {}, []
     for source in run.data.list_sources():
         source_format = recorded_formats.get(source.name)
         try:
@@ -181,10 +241,21 @@ def _read_sources(
             files += source_files
             if source_corpora and not source_format:
                 source_format = describe_source(run, source_files, source_corpora)
+            elif source_files and not source_format and _is_chat_file(source_files[0], run):
+                stop_ids = _scan_answer_stop_ids(source_files, run, tokenizer)
+                sampled_ids = list(_count_tokens(source_files, run))
+                source_format = SourceFormat([], stop_ids, True, None, sampled_ids)
         except InputError as error:
             errors += [] if source_format else [error]
-        formats += [source_format] if source_format else []
+        if source_format:
+            formats[source.name] = source_format
     return files, list(corpora.values()), formats, errors
+
+
+def _is_chat_file(file: File, run: RunConfig) -> bool:
+    return (
+        file.name.endswith(".npy") and describe_tokens(file, run.data.dtype).format == CHAT_FORMAT
+    )
 
 
 def _match_corpus_rules(
@@ -227,7 +298,7 @@ def iterate_prepared_corpora(run: RunConfig, is_required: bool = False) -> Itera
         raise errors[0]
 
 
-def check_vocabulary(run: RunConfig, vocabulary: dict[int, str]) -> None:
+def check_vocabulary(run: RunConfig, vocabulary: Vocabulary) -> None:
     """Refuse the `vocabulary` of a tokenizer without tokenizer.json if it is not the corpus's."""
     for corpus in iterate_prepared_corpora(run):
         if difference := describe_vocabulary_difference(corpus.tokenizer, vocabulary):
@@ -273,33 +344,32 @@ def _get_separator_id(tokenizer: Tokenizer, eos_token: str | None) -> int:
     return cast(int, tokenizer.token_to_id(select_separator(tokenizer, eos_token)))
 
 
-def _read_samples(
-    files: Sequence[File], run: RunConfig
-) -> Iterator[tuple[File, int, NDArray[Any]]]:
-    """Yield the ids at the start of the first file and at the end of the last, and their offset."""
+def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
+    """Count the ids at the start of the first file and at the end of the last."""
+    samples = []
     for file, is_last in ((files[0], False), (files[-1], True)):
         array = describe_tokens(file, run.data.dtype)
         start = max(0, array.token_count - _SAMPLE_TOKENS) if is_last else 0
-        content = read_blocks(file, array, start, _SAMPLE_TOKENS)
-        yield file, start, np.frombuffer(content, array.dtype)
-
-
-def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
-    samples = [sample for *_, sample in _read_samples(files, run)]
+        samples.append(np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype))
     ids, counts = np.unique(np.concatenate(samples), return_counts=True)
     return dict(zip(ids.tolist(), counts.tolist(), strict=True))
 
 
-def _sample_answer_stop_ids(
-    files: Sequence[File], run: RunConfig, tokenizer: Tokenizer
-) -> list[int]:
+def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
     """Return the special tokens that are the last target of an answer, and never another one."""
     last_ids, inner_ids = set[int](), set[int]()
-    for file, start, ids in _read_samples(files, run):
-        if mask_file := find_companion(file, MASK_SUFFIX):
-            is_target = np.frombuffer(mask_file.read_range(start, ids.size), np.uint8) != 0
-            last_ids.update(ids[:-1][is_target[:-1] & ~is_target[1:]].tolist())
-            inner_ids.update(ids[:-1][is_target[:-1] & is_target[1:]].tolist())
+    for file in files:
+        if not (mask_file := find_companion(file, MASK_SUFFIX)):
+            continue
+        array = describe_tokens(file, run.data.dtype)
+        for start in range(0, array.token_count, _SAMPLE_TOKENS):
+            ids = np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype)
+            mask = mask_file.read_range(start, min(ids.size + 1, array.token_count - start))
+            is_target = np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
+            last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
+            inner_ids.update(
+                np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist()
+            )
     added_tokens = tokenizer.get_added_tokens_decoder()
     return [
         i for i in sorted(last_ids - inner_ids) if i in added_tokens and added_tokens[i].special
