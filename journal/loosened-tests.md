@@ -196,7 +196,7 @@ A model that had written none of these changes ran each test again in its earlie
 | The smallest cap, without two kills of one kind | Passes | Two caches and then two aggregators are killed, at both caps |
 | A flip at `gather` waits for the previous update | Passes: no gather of that scenario overlaps an update any more | No wait. A further test slows a follower until they overlap |
 | Pool seed 8238 need not throttle a worker | Passes, but only through its draws | Unchanged: the direct injection has the same assertions |
-| The promise check accepts any `KeyboardInterrupt` traceback that is a process's only output | | Only if the driver sent SIGINT to that process before it had a socket |
+| The promise check accepts any `KeyboardInterrupt` traceback that is a process's only output | | Only if the driver sent SIGINT to that process before it had a socket, and the traceback ends before the call of `main` |
 | The soak counts no files in `tensorboard/` and `timeline/` | They grow by design | At most one for each start, and 600 |
 | The check's `reference` has 30 minutes instead of 10 | | 10 again, except in the soak |
 

@@ -18,6 +18,9 @@ CORE_TOLERANCE = 1.15
 MIN_HELPER_CPU_S = 0.2
 """Of one worker's helper threads. Unlike its number of busy cores, no other load reduces it."""
 VERDICT = re.compile(r"on host (\S+) .*; (?:excluding|ending) the |this machine is faulty")
+PACKAGE_FRAME = re.compile(r'  File ".*/burstmesh/(\w+/)*\w+\.py"')
+ENTRY_FRAME = re.compile(r'/burstmesh/(cli/)?(__init__|__main__|main)\.py", line \d+, in <module>')
+"""These modules load before `main` can install its SIGINT handler."""
 GROWTH_LIMITS = {
     "memory_kib": (16384, 0),
     "descriptor_count": (12, 0),
@@ -122,14 +125,17 @@ def find_false_accusations(events: list[dict]) -> Iterator[str]:
 
 
 def find_tracebacks(events: list[dict]) -> Iterator[str]:
-    """Only a SIGINT during Python's imports may print one, as its process's only output."""
+    """Only a SIGINT before the call of `main` may print one, as its process's only output."""
     latest_lines, processes, interrupted_ids = {}, [], set()
     for event in events:
         if event["kind"] == "start":
             latest_lines[event["name"]] = []
             processes.append((event, latest_lines[event["name"]]))
-        elif event["kind"] == "output" and re.match(r"\S|.*Traceback", event["line"]):
-            latest_lines[event["name"]].append(event["line"])
+        elif event["kind"] == "output":
+            line = event["line"]
+            is_late_frame = PACKAGE_FRAME.match(line) and not ENTRY_FRAME.search(line)
+            if is_late_frame or re.match(r"\S|.*Traceback", line):
+                latest_lines[event["name"]].append(line)
         elif event["kind"] == "stop" and event["signal"] == signal.SIGINT and not event["ready"]:
             interrupted_ids.add(id(latest_lines[event["name"]]))
     for start, lines in processes:
