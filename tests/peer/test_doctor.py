@@ -147,3 +147,20 @@ def test_replaced_version_is_an_error(deployment):
     path = deployment.directory / "a/upgrades.toml"
     path.write_text(format_toml(UpgradeFile(applied=(upgrade,))))
     assert "has already upgraded" in list_errors(path.parent, 0.1)["directory"]
+
+
+@pytest.mark.parametrize("name", ["revocations.json", "ancestors.toml", "upgrades.toml"])
+def test_corrupt_file_that_the_peer_refuses_is_an_error(deployment, name):
+    deployment.run_init("--peer=a")
+    (path := deployment.directory / "a" / name).write_text("{[")
+    error = list_errors(path.parent, 0.1)["directory"]
+    assert name in error and error in run_cli("peer", path.parent, expected_status=2).stderr
+
+
+def test_metrics_on_the_peers_own_port_are_an_error(deployment):
+    deployment.run_init(f"--peer=a={(address := reserve_address())}")
+    directory = deployment.directory / "a"
+    assert "ports" not in list_errors(directory, 0.1)
+    append_text(directory / "peer.toml", f'[metrics]\nlisten = "{address}"')
+    assert "change metrics.listen" in list_errors(directory, 0.1)["ports"]
+    assert address in run_cli("peer", directory, expected_status=2).stderr

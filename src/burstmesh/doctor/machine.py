@@ -192,13 +192,15 @@ class MachineChecks:
                 "change it, unless a forwarder connects the two"
             )
             yield Finding("warning", "ports", text)
-        for key, value in {"listen": listen, "metrics.listen": self.config.metrics.listen}.items():
-            if value and parse_address(value)[1] and not self._is_running:
-                try:
-                    open_listener(value).close()
-                    yield Finding("ok", "ports", f"{value} is free")
-                except InputError as error:
-                    yield Finding("error", "ports", f"{error}; change {key} in peer.toml")
+        addresses = {"listen": listen, "metrics.listen": self.config.metrics.listen}
+        with contextlib.ExitStack() as listeners:  # The peer holds both at once.
+            for key, value in addresses.items():
+                if value and parse_address(value)[1] and not self._is_running:
+                    try:
+                        listeners.enter_context(open_listener(value))
+                        yield Finding("ok", "ports", f"{value} is free")
+                    except InputError as error:
+                        yield Finding("error", "ports", f"{error}; change {key} in peer.toml")
 
 
 def _is_listening_at(listen: str, address: str) -> bool:

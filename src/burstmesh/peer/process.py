@@ -15,7 +15,6 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import get_disk_error
@@ -32,7 +31,6 @@ from burstmesh.monitoring.status import STARTING_SOCKET_NAME, serve_status
 from burstmesh.monitoring.step_recorder import StepRecorder
 from burstmesh.monitoring.timeline import TimelineRecorder
 from burstmesh.net.member_network import MemberNetwork
-from burstmesh.net.revocation_file import load_revocations
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import start_task
 from burstmesh.peer.control.client import lock_peer_directory
@@ -46,6 +44,7 @@ from burstmesh.peer.member_router import MemberRouter
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.revocation_copies import RevocationCopies, RevocationReplica
+from burstmesh.peer.startup_checks import load_merged_revocations
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.worker_access import WorkerAccess
 from burstmesh.runtime import Link, LinkHandler
@@ -169,8 +168,7 @@ class Peer:
         self._guests = GuestServer(opened.directory, network)
         self._guests.reload_invitations()
         self._revocation_copies = RevocationCopies(opened.directory, fork_id)
-        copies = self._revocation_copies.list_copies(load_ledger(opened.directory))
-        network.transport.set_revocations(load_revocations(opened.directory, fork_id, copies))
+        network.transport.set_revocations(load_merged_revocations(self._revocation_copies))
         # A peer that only dials out still needs a port for its own machine's workers.
         address = opened.config.listen or "127.0.0.1:0"
         address = format_address(parse_address(address)[0], network.transport.listen(address))
