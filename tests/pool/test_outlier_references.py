@@ -9,6 +9,8 @@ from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.pool.audits.outliers import NormHistory
 from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.transfer.messages import Host
+from burstmesh.worker.compute import SumEmitter
+from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
@@ -120,6 +122,23 @@ def test_the_only_term_of_an_unused_chunk_does_not_set_its_own_limit(
     simulated.start_step()
     simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])
     assert simulated.counters["audit_mismatch"]
+
+
+def test_the_largest_shards_of_tasks_do_not_raise_the_limit(monkeypatch):
+    """Each task has one shard with 4 times the norm of its others."""
+
+    def add_unequal_norms(original, emitter, gradient_index, _, norm):
+        for shard, factor in enumerate([1, 1, 4]):
+            original(emitter, gradient_index, shard, factor * norm)
+
+    wrap_method(monkeypatch, SumEmitter, "add_shard_norm", add_unequal_norms)
+    simulated = create_pool(12, [1, 1, 1])
+    simulated.run_step()
+    simulated.run_step()
+    assert not simulated.counters["hold"]
+    simulated.corruptions[simulated.machines[0]] = scale_values(6)
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
 
 
 def test_two_containers_of_a_faulty_host_are_no_evidence_of_a_real_spike():

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from burstmesh.pool.audits.outliers import OUTLIER_FACTOR
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
@@ -17,13 +18,14 @@ from burstmesh.worker import compute, executor
 from burstmesh.worker.compute import Job
 from burstmesh.worker.compute_thread import ComputeThread
 from burstmesh.worker.meter import BusyMeter
+from burstmesh.worker.planner import _MAX_TASK_SHARDS
 from tests.support.tasks import TaskRunner, create_run
 
 SHARD_COUNT = 16
 
 
-def compute_norms(shard_count, has_equal_shards=False):
-    """Return the norm of each term of one task, by gradient index."""
+def compute_norms(shard_count, has_equal_shards=False, field="norm"):
+    """Return `field` of each term of one task, by gradient index."""
     runner, callbacks, sums, errors = (
         TaskRunner(create_run(sequences=SHARD_COUNT)),
         SimpleQueue(),
@@ -49,7 +51,7 @@ def compute_norms(shard_count, has_equal_shards=False):
     while not errors:
         callbacks.get(timeout=60)()
     assert errors == [None]
-    return [decode_terms(stored.term)["norm"].item() for stored in sums]
+    return [decode_terms(stored.term)[field].item() for stored in sums]
 
 
 @pytest.mark.parametrize("shard_count", [1, SHARD_COUNT])
@@ -77,23 +79,22 @@ def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
 
 
 def test_correlated_shards_do_not_raise_the_reported_norm():
-    """The median of the reported norms sets the limit for one shard."""
-    norms, pair_norms = (compute_norms(n, has_equal_shards=True) for n in (SHARD_COUNT, 2))
+    """The median of the terms' `median_norm` sets the limit for one shard."""
+    norms, pair_norms = (compute_norms(n, True, "median_norm") for n in (SHARD_COUNT, 2))
     assert norms == pytest.approx(pair_norms, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term has no median shard's norm")
 def test_a_large_healthy_shard_does_not_raise_the_limit_for_the_others(monkeypatch):
     run_forward = executor._Task._run_forward
 
-    def compute_loss_norm(factor):
+    def compute_loss_norm(factor, field):
         def scale_first_loss(task, stage, index, call):
             return run_forward(task, stage, index, call) * (1 if call.row else factor)
 
         monkeypatch.setattr(executor._Task, "_run_forward", scale_first_loss)
-        return compute_norms(SHARD_COUNT)[0]
+        return compute_norms(SHARD_COUNT, field=field)[0]
 
-    assert compute_loss_norm(26) > 16 * compute_loss_norm(2)
+    assert compute_loss_norm(26, "norm") > 16 * compute_loss_norm(10, "median_norm")
 
 
 def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
@@ -108,13 +109,37 @@ def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="correlated shards could explain it")
-def test_a_wrong_sum_of_very_many_shards_is_an_outlier():
-    job = SimpleNamespace(role_id=1, shards=range(1024), settings=SimpleNamespace(quantum_shift=0))
-    chunk = SimpleNamespace(chunk=True, index=0, size=64)
-    shard_norm = math.sqrt(summarize_packed(pack(np.full(64, 100, np.int64)), 64)[1])
+def build_term(shard_factors, sum_factor):
+    """Return a term's norm and median norm. All factors refer to the norm of one unit shard."""
+
+    values = np.geomspace(100, 200, 64).repeat(64)  # One block's estimate is a power of two.
+
+    def pack_values(factor):
+        return pack((factor * values).astype(np.int64))
+
+    settings, shards = SimpleNamespace(quantum_shift=0), range(len(shard_factors))
+    job = SimpleNamespace(role_id=1, shards=shards, settings=settings)
     emitter = compute.SumEmitter(job, is_exact=True)
-    emitter.add_shard_norm(0, shard_norm)
-    # Uncorrelated shards add up to 32 times one.
-    term = emitter.build_term(chunk, pack(np.full(64, 20 * 32 * 100, np.int64)), b"")
-    assert decode_terms(term)["norm"].item() > 16 * shard_norm
+    unit_norm = math.sqrt(summarize_packed(pack_values(1), values.size)[1])
+    for shard, factor in enumerate(shard_factors):
+        emitter.add_shard_norm(0, shard, factor * unit_norm)
+    chunk = SimpleNamespace(chunk=True, index=0, size=values.size)
+    (term,) = decode_terms(emitter.build_term(chunk, pack_values(sum_factor), b""))
+    return term["norm"] / unit_norm, term["median_norm"] / unit_norm
+
+
+@pytest.mark.parametrize("shard_factors", [[1] * 1024, [1] * 63 + [8]], ids=["many", "unequal"])
+def test_a_wrong_sum_of_very_many_or_unequal_shards_is_an_outlier(shard_factors):
+    uncorrelated_factor = math.hypot(*shard_factors)
+    assert build_term(shard_factors, 20 * uncorrelated_factor)[0] > 16
+    assert build_term(shard_factors, uncorrelated_factor)[1] == pytest.approx(1)
+
+
+@pytest.mark.parametrize("shard_factor", [1, 1e-4], ids=["equal shards", "rounding noise"])
+def test_a_healthy_sum_of_the_largest_task_is_no_outlier(shard_factor):
+    norm, median_norm = build_term([shard_factor] * _MAX_TASK_SHARDS, _MAX_TASK_SHARDS)
+    assert norm <= OUTLIER_FACTOR / 2 * median_norm
+
+
+def test_shards_without_targets_do_not_set_the_median():
+    assert build_term([0, 0, 0, 1, 2, 4], 4)[1] == pytest.approx(2)

@@ -24,9 +24,11 @@ TERM_DTYPE = np.dtype(
         ("checksum", "<u8"),
         ("norm", "<f4"),
         ("projections", f"V{PROJECTION_BYTES}"),
+        ("median_norm", "<f4"),
     ]
 )
-"""`norm` is that of the attempt's largest shard, unless its sum indicates a larger one.
+"""`norm` is that of the attempt's largest shard, unless its sum indicates a larger one. It is
+tested against a limit that only the terms' `median_norm` sets: that of an attempt's median shard.
 `projections` are zero for the native engine, whose terms are compared by checksum."""
 _ID_AND_CHECKSUM = struct.Struct(f"<QQ{TERM_DTYPE.itemsize - 16}x")
 """For the few terms of a sum, this is several times faster than an array."""
@@ -47,8 +49,11 @@ class SummarizedPartial(NamedTuple):
         return has_checksum(self.partial.packed, size, add_term_checksums(self.terms))
 
 
-def encode_term(attempt_id: int, checksum: int, norm: float, projections: bytes = b"") -> bytes:
-    return np.array([(attempt_id, checksum, norm, projections)], TERM_DTYPE).tobytes()
+def encode_term(
+    attempt_id: int, checksum: int, norm: float, projections: bytes = b"", median_norm: float = 0.0
+) -> bytes:
+    fields = (attempt_id, checksum, norm, projections, median_norm or norm)
+    return np.array([fields], TERM_DTYPE).tobytes()
 
 
 def check_terms(terms: bytes) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from statistics import median_low
 from typing import NamedTuple, Protocol
 
 from burstmesh.config.run import ShardSettings
@@ -68,31 +69,34 @@ class SumEmitter:
         self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
         self._emitted_count = 0
-        self._largest_shard_norms: dict[int, float] = {}
+        self._shard_norms: dict[int, dict[int, float]] = {}
+        """By gradient index and shard. A task may compute a shard's chunk several times."""
 
     def add_free_region(self, region: memoryview) -> None:
         """Take a part of the arena that the job will not use again."""
         self._free_regions.append(region)
 
-    def add_shard_norm(self, gradient_index: int, norm: float) -> None:
-        """A term reports its largest shard, which the others would hide in the norm of the sum."""
-        norms = self._largest_shard_norms
-        norms[gradient_index] = max(norms.get(gradient_index, 0.0), norm)
+    def add_shard_norm(self, gradient_index: int, shard: int, norm: float) -> None:
+        """A term reports its largest and its median shard, which the norm of the sum hides."""
+        if norm:
+            self._shard_norms.setdefault(gradient_index, {})[shard] = norm
 
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
         shard_count = len(self._job.shards)
         if chunk.chunk:
-            norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
+            sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
-            norm = math.hypot(*unpack(packed, chunk.size).tolist())
-        # Gradients are correlated, so a sum's norm can be `shard_count` times its largest shard's.
-        # Beyond that and the estimate's error, its rounding or addition is wrong.
-        largest_norm = self._largest_shard_norms.pop(chunk.index, 0.0)
-        is_explained = not chunk.chunk or norm <= 1.5 * shard_count * largest_norm
-        norm = max(norm / (shard_count if is_explained else math.sqrt(shard_count)), largest_norm)
+            sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
+        shard_norms = self._shard_norms.pop(chunk.index, {}).values()
+        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / shard_count
+        # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
+        median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
+        # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
+        # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
+        norm = max(largest_norm, sum_norm / math.sqrt(shard_count) if chunk.chunk else mean_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
-        return encode_term(self._job.role_id, checksum, norm, projections)
+        return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 
     def try_store(self, gradient_index: int, packed: Buffer, term: bytes) -> StoredSum | None:
         """Return None if the job has to wait until it is notified."""

@@ -74,7 +74,7 @@ class Executor:
         lend_memory: Callable[[memoryview], None] = lambda _: None,
         shard_settings: ShardSettings | None = None,
         verify_weights: Callable[[int, Buffer], None] = lambda *_: None,
-        add_shard_norm: Callable[[int, float], None] | None = None,
+        add_shard_norm: Callable[[int, int, float], None] | None = None,
     ) -> None:
         """Emit one packed sum over `shards` for each of `gradient_indices`.
 
@@ -85,7 +85,7 @@ class Executor:
         `verify_weights` receives the index and buffer of a chunk after each use that
         `WeightVerifier` does not expect, and before any sum or boundary that depends on it.
 
-        `add_shard_norm` receives a gradient index and one shard's norm there, before the sum: for
+        `add_shard_norm` receives a gradient index, a shard and its norm there, before the sum: for
         the loss, and for the gradient if the sum has several shards.
         """
         if gradient_indices:
@@ -125,7 +125,7 @@ class _Task:
         io: TaskIO,
         checkpoint: Checkpoint,
         verify_weights: Callable[[int, Buffer], None],
-        add_shard_norm: Callable[[int, float], None] | None,
+        add_shard_norm: Callable[[int, int, float], None] | None,
     ) -> None:
         self._run = settings
         self._quantum_shift = quantum_shift
@@ -246,7 +246,8 @@ class _Task:
                         self._run, self._step, shard, loss, packed_loss, row
                     )
                     if self._add_shard_norm:
-                        self._add_shard_norm(LOSS_INDEX, abs(loss * row.loss_weight) / LOSS_QUANTUM)
+                        loss_norm = abs(loss * row.loss_weight) / LOSS_QUANTUM
+                        self._add_shard_norm(LOSS_INDEX, shard, loss_norm)
                     if call is calls[-1]:
                         self._emit_sum(LOSS_INDEX, packed_loss)
             if call.runs_backward:
@@ -292,7 +293,7 @@ class _Task:
             if gradient_index in sums:
                 gradient = compute_gradient()
                 if self._add_shard_norm and len(self._shards) > 1:
-                    self._add_shard_norm(gradient_index, _compute_norm(gradient))
+                    self._add_shard_norm(gradient_index, shard, _compute_norm(gradient))
                 sums[gradient_index] = quantize_gradient(
                     self._run,
                     self._step,

@@ -334,7 +334,8 @@ class Auditor:
         (table, audits), norms = state.tables[key], terms["norm"].tolist()
         table.add_row(gradient_index, terms)
         machine_ids = (attempt.worker.machine_id for attempt in table.attempts)
-        state.norms.add_chunk(gradient_index, zip(machine_ids, norms, strict=True))
+        median_norms = terms["median_norm"].tolist()
+        state.norms.add_chunk(gradient_index, zip(machine_ids, median_norms, strict=True))
         max_norm = state.norms.get_limit(self._list_comparable_chunks(gradient_index))
         for audit, norm in zip(audits, norms, strict=True):
             audit.is_outlier |= norm > max_norm

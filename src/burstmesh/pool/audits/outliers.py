@@ -1,4 +1,4 @@
-"""Finds the terms whose loss or gradient norm is far above the median term's."""
+"""Finds the terms whose loss or gradient norm is far above the median shard's."""
 
 import math
 from collections import defaultdict
@@ -34,7 +34,7 @@ class NormReference:
         self._previous_medians = dict(previous_medians)
 
     def add_chunk(self, gradient_index: int, norms: Iterable[tuple[str, float]]) -> None:
-        """`norms` has each term's machine id and norm."""
+        """`norms` has each term's machine id and `median_norm`."""
         machine_norms: defaultdict[str, list[float]] = defaultdict(list)
         for machine_id, norm in norms:
             if norm:

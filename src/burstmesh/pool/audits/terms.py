@@ -18,6 +18,7 @@ class Term(NamedTuple):
     checksum: int
     norm: float
     projections: bytes
+    median_norm: float = 0.0
 
 
 class TermTable:

@@ -295,7 +295,7 @@ class FakeCompute:
                 norm = math.ldexp(math.sqrt(square_sum), -job.settings.quantum_shift)
             else:
                 norm = math.hypot(*values.tolist())
-            emitter.add_shard_norm(gradient_index, norm / math.sqrt(len(gradients)))
+            emitter.add_shard_norm(gradient_index, min(gradients), norm / math.sqrt(len(gradients)))
         term = emitter.build_term(chunk, packed, b"")
         while (stored := emitter.try_store(gradient_index, packed, term)) is None:
             yield "blocked"
