@@ -1,6 +1,7 @@
 """Faulty hosts do not set the reference for outliers. `finish_step` checks every sum."""
 
 import itertools
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -345,8 +346,17 @@ def test_overdue_hosts_with_one_fault_do_not_confirm_each_others_outlier(
     assert not simulated.sums
 
 
+def commit_earlier_steps(simulated, step, get_norms=lambda _: (5.0, 1.0)):
+    """Other labs commit the steps before `step`, with the loss and gradient norm of `get_norms`."""
+    for earlier_step in range(1, step):
+        loss, norm = get_norms(earlier_step)
+        record = SimpleNamespace(step=earlier_step, loss=loss, gradient_norm=norm)
+        simulated.pool.handle_commit(record)
+
+
 def run_probe(simulated, step):
     """Return whether an assignment is delivered before other labs end its step, or the 7 next."""
+    commit_earlier_steps(simulated, step)
     simulated.start_step(step)
     simulated.advance_time(1.5 * SHARD_S)
     is_delivered = simulated.is_step_finished
@@ -384,27 +394,61 @@ def test_a_cancelled_audit_of_an_overdue_host_still_confirms_it(verifier_slowdow
     assert outcomes == [False] * late_count + [True]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a turn is shorter than the interval of the probes"
-)
 def test_a_lone_host_with_a_short_turn_and_a_slow_verifier_delivers_a_probe_in_time():
     simulated = create_slow_verifier_pool(5, audit_fraction=0.25)
     assert any(run_probe(simulated, 1 + 8 * index) for index in range(4))
 
 
-SAMPLE_HIDES_OUTLIER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the true norms have fallen since the sample"
-)
+def run_steps_of_other_labs(simulated, step_count):
+    """Return for each step whether the pool has delivered before other labs ended it."""
+    outcomes = []
+    for _ in range(step_count):
+        commit_earlier_steps(simulated, simulated.step_id.step + 1)
+        simulated.start_step()
+        simulated.advance_time(1.5 * SHARD_S)
+        outcomes.append(simulated.is_step_finished)
+        simulated.steps[-1].is_committed = simulated.is_step_finished
+    return outcomes
+
+
+@pytest.mark.parametrize("audit_fraction", [0.25, 0.9])
+def test_a_lone_host_with_a_slow_verifier_keeps_its_shards_and_is_sampled(audit_fraction):
+    simulated = create_slow_verifier_pool(5, audit_fraction=audit_fraction)
+    assert not run_probe(simulated, 1) and run_probe(simulated, 9)
+    assert all(run_steps_of_other_labs(simulated, 40))
+    simulated.corruptions[simulated.machines[0]] = flip_low_bit
+    simulated.allows_wrong_sum = lambda _: True
+    run_steps_of_other_labs(simulated, 10)
+    assert simulated.counters["audit_mismatch"]
+
+
+def test_a_lone_host_is_overdue_again_once_its_slow_verifier_gives_no_verdict():
+    simulated = create_slow_verifier_pool(5, audit_fraction=0.25)
+    assert not run_probe(simulated, 1) and run_probe(simulated, 9)
+    simulated.verifiers[0].compute.is_hung = True
+    simulated.set_verifier_launch_delay(1000 * SHARD_S)
+    assert run_steps_of_other_labs(simulated, 24)[20:] == [False] * 4
 
 
 @pytest.mark.parametrize(
-    ("step", "factor"),
-    [(9, 5), (9, 20), (30, 256), pytest.param(9, 256, marks=SAMPLE_HIDES_OUTLIER)],
+    ("step", "factor", "later_norms"),
+    [
+        (9, 5, (5.0, 1.0)),
+        (9, 20, (5.0, 1.0)),
+        (30, 256, (5.0, 1.0)),
+        pytest.param(9, 256, (2.0, 1.0), id="lower loss"),
+        pytest.param(9, 256, (5.0, 0.4), id="lower gradient norm"),
+        pytest.param(9, 256, None, id="no commit"),
+    ],
 )
-def test_a_cancelled_steps_audit_confirms_no_other_norms_and_no_much_later_step(step, factor):
+def test_a_cancelled_steps_audit_confirms_no_other_norms_and_no_much_later_step(
+    step, factor, later_norms
+):
     """With a factor of 256, the wrong norms equal those of the audit."""
     simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)
     assert not run_probe(simulated, 1) and simulated.counters["verification"] == 1
+    if later_norms:
+        commit_earlier_steps(simulated, step, lambda s: (5.0, 1.0) if s == 1 else later_norms)
     simulated.corruptions[simulated.machines[0]] = scale_values(factor)
     simulated.start_step(step)
     simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])

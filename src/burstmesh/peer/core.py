@@ -1,7 +1,7 @@
 """Assembles a peer from its pool and its mesh node, for the real process and the simulator."""
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import Launcher
@@ -16,6 +16,7 @@ from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
+from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -62,7 +63,13 @@ class PeerCore:
             pool_setup.evidence_storage,
         )
         pool = external_pool or self.pool
-        self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
+
+        def handle_commit(record: StepRecord) -> None:
+            self.pool.handle_commit(record)
+            ports.on_commit(record)
+
+        node_ports = replace(ports, on_commit=handle_commit)
+        self.node = MeshNode(settings, node_ports, pool, membership, store, restored, vote_file)
         EvidenceReplica(self.node, self.pool.manager, membership.own_member)
         # No member may have heard the previous process's retractions.
         ledger = self.pool.manager.ledger

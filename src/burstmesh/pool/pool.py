@@ -42,6 +42,7 @@ from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import StepId
+from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
@@ -216,6 +217,9 @@ class Pool:
         """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
         self.manager.ledger.readmit_host(name)
         self._reconcile_soon()
+
+    def handle_commit(self, record: StepRecord) -> None:
+        self._audits.norms.add_commit(record)
 
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""

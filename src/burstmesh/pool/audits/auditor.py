@@ -499,7 +499,7 @@ class Auditor:
             return
         has_totals = assignment.incomplete != assignment.gradient_indices
         machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
-        turn_steps = self._shared.rotation.get_turn_steps(machine_count, len(assignment.indices))
+        rotation, shard_count = self._shared.rotation, len(assignment.indices)
         chosen: dict[str, Audit] = {}
         for audit in sorted(audits, key=lambda audit: (not audit.is_overdue, len(audit.workers))):
             audit.is_overdue = False
@@ -509,7 +509,7 @@ class Auditor:
             worker = terms.get_lineage(next(iter(terms)))[0] if terms else list(audit.workers)[-1]
             if (
                 worker.machine_id not in chosen
-                and self._shared.rotation.count_unsampled_steps(worker, audit) > turn_steps
+                and rotation.is_overdue(worker, audit, machine_count, shard_count)
                 and self._has_targets(audit)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True
@@ -595,6 +595,8 @@ class Auditor:
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
+                if audit is self._shared.sample:
+                    self._shared.rotation.add_sample_verdict(audit, _is_recurring(audit))
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
 

@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 from burstmesh.config.run import BatchConfig, ModelConfig, RunConfig
 from burstmesh.pool.audits.terms import Term
+from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
@@ -16,7 +17,9 @@ _MAX_AGE_STEPS = 2
 _MAX_SAMPLE_AGE_STEPS = 16
 """Counted from a sample's verdict. The mesh probes a pool without shards in every eighth step."""
 _MAX_SAMPLE_RATIO = 2.0
-"""A wrong norm within this factor of a sample's is an outlier only if the true one fell 8-fold."""
+"""A wrong norm within this factor of a sample's is an outlier only if the true one fell 8-fold.
+The committed loss and gradient norm may fall by this factor too."""
+_MAX_COMMIT_COUNT = 256
 
 _Scale: TypeAlias = tuple[BatchConfig, ModelConfig]
 """The settings on which the size of a shard's norms depends."""
@@ -82,8 +85,15 @@ class NormHistory:
         """The step of each open assignment."""
         self._medians: dict[int, tuple[_Scale, dict[int, float]]] = {}
         """An amendment may be withdrawn, so each entry has the scale with which it was computed."""
-        self._sample: tuple[_Scale, int, Sequence[float]] | None = None
-        """The latest confirmed one: its scale, the step of its verdict, and its whole norms."""
+        self._sample: tuple[_Scale, int, int, Sequence[float]] | None = None
+        """The latest confirmed one: its scale, its step, that of its verdict, and its norms."""
+        self._committed_norms: dict[int, tuple[float, float]] = {}
+        """The loss and the gradient norm of the latest steps, whichever labs computed them."""
+
+    def add_commit(self, record: StepRecord) -> None:
+        self._committed_norms[record.step] = record.loss, record.gradient_norm
+        if len(self._committed_norms) > _MAX_COMMIT_COUNT:
+            del self._committed_norms[next(iter(self._committed_norms))]
 
     def awaits_reference(self, run: RunConfig, step: int) -> bool:
         """Return whether `step` has no reference, and an earlier step is still being computed."""
@@ -104,19 +114,30 @@ class NormHistory:
     def add_sample(
         self, run: RunConfig, step: int, verdict_step: int, norms: Sequence[float]
     ) -> None:
-        self._sample = _get_scale(run, step), verdict_step, norms
+        self._sample = _get_scale(run, step), step, verdict_step, norms
 
     def matches_sample(self, run: RunConfig, step: int, norms: Sequence[float]) -> bool:
         """Return whether `norms` are close to those of a recently confirmed sample."""
         if not self._sample:
             return False
-        scale, verdict_step, sample_norms = self._sample
+        scale, sample_step, verdict_step, sample_norms = self._sample
         is_recent = abs(step - verdict_step) <= _MAX_SAMPLE_AGE_STEPS
         are_close = all(
             sample_norm / _MAX_SAMPLE_RATIO <= norm <= sample_norm * _MAX_SAMPLE_RATIO
             for norm, sample_norm in zip(norms, sample_norms, strict=True)
         )
-        return is_recent and are_close and scale == _get_scale(run, step)
+        is_comparable = scale == _get_scale(run, step) and self._is_steady(sample_step, step)
+        return is_recent and are_close and is_comparable
+
+    def _is_steady(self, first_step: int, step: int) -> bool:
+        """Return whether the committed steps show that the norms have not fallen until `step`."""
+        if abs(step - first_step) <= _MAX_AGE_STEPS:
+            return True
+        recent_steps = range(step - 1, step - _MAX_AGE_STEPS - 2, -1)
+        latest = next(filter(None, map(self._committed_norms.get, recent_steps)), None)
+        if not (latest and (first := self._committed_norms.get(first_step))):
+            return False
+        return all(a <= _MAX_SAMPLE_RATIO * b for a, b in zip(first, latest, strict=True))
 
     def _get_latest(self, run: RunConfig, step: int, min_age_steps: int = 0) -> dict[int, float]:
         """Return the latest medians that are comparable with the norms of `step`, if any are."""

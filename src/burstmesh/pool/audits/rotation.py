@@ -11,6 +11,8 @@ _MAX_KEY_COUNT = 8192
 """Beyond this, the steps of the machines and failure domains that were added first are dropped."""
 _SAVE_INTERVAL_S = 60.0
 """After a restart, a sample that was not saved only makes its host's next one due sooner."""
+_MAX_SAMPLE_STEPS = 16
+"""How long a slow verifier may take for a sample of a pool's only machine."""
 
 
 class SampleRotation:
@@ -25,9 +27,31 @@ class SampleRotation:
         self._domain_steps = dict(ledger.evidence.audited_steps)
         """The same by failure domain. Machine ids last only as long as a pilot and the peer."""
         self._saved_at = -math.inf
+        self._slow_verdict: tuple[str, int] | None = None
+        """The machine id and the step of the latest verdict of a verifier that is too slow."""
 
     def get_turn_steps(self, machine_count: int, shard_count: int) -> int:
         return math.ceil(machine_count / (self._context.config.audit_fraction * shard_count))
+
+    def is_overdue(
+        self, worker: Worker, audit: Audit, machine_count: int, shard_count: int
+    ) -> bool:
+        """Return whether the step of `audit` must wait for an audit of `worker`'s machine.
+
+        If other labs do not wait for the verifier, a pool of one machine would deliver nothing.
+        """
+        turn_steps = self.get_turn_steps(machine_count, shard_count)
+        if machine_count == 1 and self._slow_verdict:
+            machine_id, verdict_step = self._slow_verdict
+            is_recent = audit.step_id.step <= verdict_step + turn_steps + _MAX_SAMPLE_STEPS
+            if is_recent and machine_id == worker.machine_id:
+                return False
+        return self.count_unsampled_steps(worker, audit) > turn_steps
+
+    def add_sample_verdict(self, audit: Audit, was_cancelled: bool) -> None:
+        """The verifier counts as slow once a required audit has outlasted its assignment."""
+        if was_cancelled or self._slow_verdict:
+            self._slow_verdict = next(iter(audit.workers)).machine_id, self._context.step_id.step
 
     def count_unsampled_steps(self, worker: Worker, audit: Audit) -> int:
         """Return the steps from the latest confirmed sample of `worker`'s machine to `audit`."""
