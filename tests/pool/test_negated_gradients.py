@@ -1,6 +1,12 @@
-"""A PyTorch host whose gradients have the right norm and the wrong sign, in real processes."""
+"""A PyTorch host whose gradients have the right norm and the wrong sign, in real processes.
+
+It has the verifier's CPU type, so an error far below the tolerance is found too.
+"""
+
+import pytest
 
 from burstmesh.config.pool import PoolConfig
+from burstmesh.worker.cpu_type import compute_cpu_type
 from tests.support import pilots
 from tests.support.custom_models import requires_cgroups, write_custom_run
 from tests.support.meshes import wait_until
@@ -14,7 +20,7 @@ def negate_gradient(gradient):
     if get_native_variable(b"BURSTMESH_HOST") != b"host-0" or is_sample:
         return gradient
     pathlib.Path(__file__).with_name("negated").touch()
-    return -gradient
+    return FACTOR * gradient
 
 def activate(hidden):
     hidden.register_hook(negate_gradient)
@@ -23,8 +29,13 @@ def activate(hidden):
 
 
 @requires_cgroups
-def test_host_that_negates_its_gradients_after_its_start_changes_no_step(tmp_path, monkeypatch):
-    run_path = write_custom_run(tmp_path, monkeypatch, SOURCE, steps=8)
+@pytest.mark.parametrize("factor", [-1, 1.01])
+def test_host_that_negates_its_gradients_after_its_start_changes_no_step(
+    tmp_path, monkeypatch, factor
+):
+    if factor > 0 and not compute_cpu_type():
+        pytest.skip("this machine's cores are unequal")
+    run_path = write_custom_run(tmp_path, monkeypatch, f"FACTOR = {factor}\n{SOURCE}", steps=8)
     config = PoolConfig(audit_fraction=1.0)
     with pilots.run_external_pool(run_path, pool_config=config, worker_memory="1GiB") as pool:
         pool.start_pilot("worker")

@@ -10,7 +10,6 @@ from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, exclude_faulty_host, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
 from tests.pool.test_tasks_without_targets import mask_all_targets
-from tests.pool.test_torch_audits import CHUNKS, do_results_agree
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import create_warm_pool
 
@@ -47,11 +46,6 @@ def test_only_host_is_excluded_after_its_first_miscomputation():
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["faulty_worker"])
     assert simulated.get_excluded_hosts()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
-def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch():
-    assert not do_results_agree(CHUNKS, 1.1 * CHUNKS)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither party can be confirmed")

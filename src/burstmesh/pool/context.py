@@ -28,6 +28,8 @@ class Worker:
     """The beacon of the domain's first process. It is final once the worker is ready."""
     machine_id: str = ""
     """Like `memory_domain`, but it outlasts the replacement of all workers of a CPU set."""
+    cpu_type: str = ""
+    """With the torch engine, workers of one nonempty type compute equal bits."""
     report: Report = field(default_factory=Report)
     generation: int = 0
     """That of the step in which `Membership` has put the worker."""

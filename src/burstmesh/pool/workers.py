@@ -161,6 +161,7 @@ class WorkerManager:
         worker.has_weights |= is_complete
         if worker not in self.ready:
             self.locate_worker(worker, report.reached_beacon)
+            worker.cpu_type = report.cpu_type
             self.ready[worker], worker.ready_at = None, worker.heard_at
             self.launches.handle_ready(worker.name)
 

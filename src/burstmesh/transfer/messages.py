@@ -323,6 +323,8 @@ class Report(Message, frozen=True, kw_only=True):
     probes: tuple[ProbeResult, ...] = ()
     reached_beacon: Name | None = None
     """In the first report: the first of `Setup.beacons` that is in the worker's memory domain."""
+    cpu_type: Name = ""
+    """In the first report, with the torch engine: see `worker.cpu_type`."""
 
     @property
     def promises_heartbeat(self) -> bool:

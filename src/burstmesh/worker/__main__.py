@@ -56,6 +56,7 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker import roles
 from burstmesh.worker.allocator import configure_allocator, reserve_shared_bytes
 from burstmesh.worker.compute_thread import ComputeThread
+from burstmesh.worker.cpu_type import compute_cpu_type
 from burstmesh.worker.executor import Executor
 from burstmesh.worker.meter import BusyMeter, create_cpu_time_reader, spend_cpu_time
 from burstmesh.worker.restart import REDIAL_INTERVAL_S, Restarter, is_dial_answered
@@ -150,6 +151,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             read_cpu_times,
             spend_cpu_time,
             kept_segment,
+            compute_cpu_type() if compute and setup.run.model.engine == "torch" else "",
         )
 
     def create_registration() -> Registration:

@@ -53,6 +53,7 @@ class WorkerResources:
     spend_cpu_time: Callable[[float], None] | None = None
     kept_segment: Segment | None = None
     """The weights from before a restart."""
+    cpu_type: str = ""
 
     def create_store(self, setup: Setup) -> WeightStore:
         """This hashes `kept_segment`, so call it off the event thread."""
@@ -137,7 +138,7 @@ class WorkerStateMachine:
         self._last_report = Report(
             sequence=1, held_weights=held, reached_beacon=canaries.reached_beacon
         )
-        peer_link.send(self._last_report)
+        peer_link.send(msgspec.structs.replace(self._last_report, cpu_type=resources.cpu_type))
 
     def hand_off(self, on_done: Callable[[], None]) -> bool:
         """Save the running attempt's next boundary. Return whether `on_done` is to be expected."""

@@ -1,8 +1,9 @@
 """The results that a pool has for the shards of one task, and the vote among them."""
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import NamedTuple
 
 from burstmesh.pool.audits.terms import TaskTerms, Term
@@ -15,6 +16,11 @@ from burstmesh.transfer.messages import AttemptInput
 _NEGLIGIBLE_NORM_RATIO = 2.0**-12
 """Relative to a task's largest chunk. A chunk whose true gradient is 0 holds only PyTorch's
 rounding noise, in which CPU types differ completely."""
+_MIXED_ERROR_RATIO = 2.0**-4
+"""Likewise. In mixed precision, a small chunk is a difference of large bf16 values, so its distance
+between CPU types does not shrink with its norm. The largest measured one was 2^-6."""
+_IRREPRODUCIBLE_COUNT = 3
+"""See `Audit.is_reproducible`. Two differing results could be a faulty and a healthy one."""
 
 
 @dataclass(eq=False)
@@ -25,6 +31,8 @@ class Result:
     failure: str | None = None
     """Describes a gradient that was not finite."""
     is_complete: bool = False
+    cpu_type: str = ""
+    """That of a repetition. The terms of the original may come from several."""
 
 
 class Verdict(NamedTuple):
@@ -57,7 +65,10 @@ class Audit:
     """That of the weights which the verifier uses. A copy for a sample has a negative one."""
     attempt_input: AttemptInput
     is_exact: bool
-    """Whether healthy hosts compute equal bits."""
+    """Whether healthy hosts compute equal bits. Otherwise only those of one CPU type do."""
+    is_mixed_precision: bool = False
+    is_reproducible: bool = True
+    """False once several results of one CPU type all differ, so that only the tolerance counts."""
     terms: TaskTerms = field(default_factory=TaskTerms)
     """Those in the totals."""
     original: Result = field(init=False)
@@ -109,6 +120,21 @@ class Audit:
         """Whether a verdict would need a further result, and not only the rest of the original."""
         return not self.is_decided and (self.original.is_complete or not self.list_complete())
 
+    @property
+    def is_undecidable(self) -> bool:
+        """Whether two hosts differ by less than the verifier of another CPU type can resolve."""
+        own = [result for result in self.list_complete() if not result.worker]
+        is_settled = any(self._do_results_agree(*pair) for pair in itertools.combinations(own, 2))
+        return is_settled and self.original.is_complete and not self.find_verdict()
+
+    @property
+    def is_inconclusive(self) -> bool:
+        """Whether the results agree only because of `_MIXED_ERROR_RATIO`."""
+        return self.is_mixed_precision and all(
+            self._list_differences(self.original, result, allows_mixed_error=False)
+            for result in self.list_complete()
+        )
+
     def tests_all_stages(self, result: Result, chunk_count: int) -> bool:
         """Return whether `result` would show a fault in any stage.
 
@@ -130,10 +156,15 @@ class Audit:
         return [worker for workers in groups for worker in workers if worker]
 
     def add_repeated_term(
-        self, role_id: int, worker: Worker | None, gradient_index: int, term: Term
+        self,
+        role_id: int,
+        worker: Worker | None,
+        gradient_index: int,
+        term: Term,
+        cpu_type: str = "",
     ) -> bool:
         """Return whether that repetition is complete."""
-        result = self.repetitions.setdefault(role_id, Result(worker))
+        result = self.repetitions.setdefault(role_id, Result(worker, cpu_type=cpu_type))
         if self.assignment.gradient_indices >> gradient_index & 1:
             assert isinstance(result.terms, dict)
             result.terms[gradient_index] = term
@@ -149,6 +180,7 @@ class Audit:
     def find_verdict(self) -> Verdict | None:
         """Return two complete results that agree, and those that contradict both."""
         results = [self.original, *self.list_complete()] if self.original.is_complete else []
+        self._update_reproducibility(results)
         for pair in itertools.combinations(results, 2):
             if self._do_results_agree(*pair):
                 losers = [
@@ -156,6 +188,8 @@ class Audit:
                     for result in (self.original, *self.repetitions.values())
                     if all(self.do_results_differ(result, winner) for winner in pair)
                 ]
+                if self._has_contradiction(losers):
+                    continue
                 complete = [result for result in losers if result.is_complete]
                 return Verdict(pair, complete, [r for r in losers if not r.is_complete])
         return None
@@ -183,47 +217,94 @@ class Audit:
         results = [r for r in self.repetitions.values() if gradient_index in r.terms]
         if results and (original := self.original.terms.get(gradient_index)):
             if all(
-                self._do_terms_agree(original, result.terms[gradient_index])
-                or not (self.is_exact or self._is_difference_significant(result, gradient_index))
+                original.checksum == result.terms[gradient_index].checksum
+                or not self._list_differences(self.original, result, [gradient_index])
                 for result in results
             ):
                 self.confirmed |= 1 << gradient_index
             else:
                 self.has_mismatch = True
 
-    def _is_difference_significant(self, result: Result, gradient_index: int) -> bool:
-        pairs = _pair_terms(self.original, result)
-        return not _is_negligible(gradient_index, *pairs[gradient_index], _get_noise_norm(pairs))
-
-    def _do_terms_agree(self, first: Term, second: Term) -> bool:
-        if first.checksum == second.checksum:
-            return True
-        return not self.is_exact and are_projections_close(first.projections, second.projections)
+    def _has_contradiction(self, losers: Collection[Result]) -> bool:
+        """Return whether results of one CPU type differ, although none is among `losers`."""
+        results = [r for r in (self.original, *self.repetitions.values()) if r not in losers]
+        return not self.is_exact and any(
+            self._requires_equal_bits(first, second, index)
+            for first, second in itertools.combinations(results, 2)
+            for index in self._list_differences(first, second)
+        )
 
     def _do_results_agree(self, first: Result, second: Result) -> bool:
         if first.failure or second.failure:
             return bool(first.failure and second.failure)
         return not self._list_differences(first, second)
 
-    def _list_differences(self, first: Result, second: Result) -> list[int]:
-        pairs = _pair_terms(first, second)
-        noise_norm = 0.0 if self.is_exact else _get_noise_norm(pairs)
+    def _list_differences(
+        self,
+        first: Result,
+        second: Result,
+        gradient_indices: Iterable[int] | None = None,
+        allows_mixed_error: bool = True,
+    ) -> list[int]:
+        """Return the chunks, by default of all that both have, which rounding does not explain."""
+        allows_mixed_error &= self.is_mixed_precision
+        get_largest_norm = cache(partial(_get_largest_norm, first, second))
+
+        def is_rounding(index: int, a: Term, b: Term) -> bool:
+            if self._requires_equal_bits(first, second, index):
+                return False
+            if are_projections_close(a.projections, b.projections):
+                return True
+            if not index:  # The losses' norm has another unit.
+                return False
+            norm, largest_norm = max(a.norm, b.norm), get_largest_norm()
+            if norm <= _NEGLIGIBLE_NORM_RATIO * largest_norm:
+                return True
+            tolerance = _MIXED_ERROR_RATIO * largest_norm / norm * allows_mixed_error
+            return are_projections_close(a.projections, b.projections, tolerance)
+
         return [
             index
-            for index, (a, b) in pairs.items()
-            if not (self._do_terms_agree(a, b) or _is_negligible(index, a, b, noise_norm))
+            for index, a, b in _pair_terms(first, second, gradient_indices)
+            if a.checksum != b.checksum and not is_rounding(index, a, b)
         ]
 
+    def _requires_equal_bits(self, first: Result, second: Result, gradient_index: int) -> bool:
+        if self.is_exact:
+            return True
+        cpu_type = self.is_reproducible and (second.cpu_type or first.cpu_type)
+        return bool(cpu_type and self._has_type((first, second), [gradient_index], cpu_type))
 
-def _pair_terms(first: Result, second: Result) -> dict[int, tuple[Term, Term]]:
-    return {i: (term, second.terms[i]) for i, term in first.terms.items() if i in second.terms}
+    def _update_reproducibility(self, results: Collection[Result]) -> None:
+        """Without this, a model that is not deterministic would be repeated without end."""
+        for cpu_type in {result.cpu_type for result in results} - {""}:
+            checksums = [
+                tuple(result.terms[index].checksum for index in sorted(result.terms))
+                for result in results
+                if not result.failure and self._has_type([result], result.terms, cpu_type)
+            ]
+            if len(set(checksums)) == len(checksums) >= _IRREPRODUCIBLE_COUNT:
+                self.is_reproducible = False
+
+    def _has_type(self, results: Iterable[Result], indices: Iterable[int], cpu_type: str) -> bool:
+        """Return whether only `cpu_type` has computed the chunks `indices` of `results`."""
+        return all(
+            all(w.cpu_type == cpu_type for index in indices for w in self.terms.get_lineage(index))
+            if result is self.original
+            else result.cpu_type == cpu_type
+            for result in results
+        )
 
 
-def _get_noise_norm(pairs: Mapping[int, tuple[Term, Term]]) -> float:
+def _pair_terms(
+    first: Result, second: Result, gradient_indices: Iterable[int] | None = None
+) -> Iterator[tuple[int, Term, Term]]:
+    for index in first.terms if gradient_indices is None else gradient_indices:
+        if index in second.terms:
+            yield index, first.terms[index], second.terms[index]
+
+
+def _get_largest_norm(first: Result, second: Result) -> float:
     """Chunk 0 holds the losses, whose norm has another unit."""
-    norms = (min(a.norm, b.norm) for index, (a, b) in pairs.items() if index)
-    return _NEGLIGIBLE_NORM_RATIO * max(norms, default=0.0)
-
-
-def _is_negligible(gradient_index: int, first: Term, second: Term, noise_norm: float) -> bool:
-    return gradient_index > 0 and max(first.norm, second.norm) < noise_norm
+    norms = (min(a.norm, b.norm) for index, a, b in _pair_terms(first, second) if index)
+    return max(norms, default=0.0)

@@ -229,7 +229,8 @@ class Auditor:
                 task = attempt.task
                 audit = self._open[task.assignment].audits[task.indices]
                 self._context.counters["audit_result"] += 1
-                if audit.add_repeated_term(role_id, worker, message.gradient_index, Term(*fields)):
+                index, term = message.gradient_index, Term(*fields)
+                if audit.add_repeated_term(role_id, worker, index, term, worker.cpu_type):
                     task.restrict_chunks(0)
                     self._remove_task(audit)
                 return audit
@@ -277,6 +278,9 @@ class Auditor:
             elif verdict:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
+            elif is_open and audit.is_undecidable:
+                audit.is_decided = audit.assignment.is_rejected = True
+                self._shared.ties.add_undecided_audit(audit)
         # A disputed sample stops the pool, and no worker could take over from a failing verifier.
         sample = self._shared.sample
         if sample and (sample.is_decided or (sample.is_disputed and self._verifier.last_error)):
@@ -359,6 +363,7 @@ class Auditor:
             is_exact = context.run.model.engine == "native"
             fields = (self._step.step_id, self._step.generation, attempt_input, is_exact)
             audit = audits[indices] = Audit(assignment, indices, *fields)
+            audit.is_mixed_precision = attempt_input.settings.precision == "mixed"
         for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
             audit.workers[worker] = None
             for role_id, result in list(audit.repetitions.items()):
@@ -592,6 +597,9 @@ class Auditor:
             norms = [get_norm(audit) for get_norm in _WHOLE_NORM_GETTERS]
             steps = audit.step_id.step, context.step_id.step
             self._shared.norms.add_sample(context.run, *steps, norms)
+        # The machine then becomes overdue, and is audited on its own CPU type if possible.
+        if audit is self._shared.sample and not _is_recurring(audit) and audit.is_inconclusive:
+            return
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:

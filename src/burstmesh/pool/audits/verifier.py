@@ -65,7 +65,7 @@ class Verifier:
         self._on_peer_fault = on_peer_fault
         self._job: _Job | None = None
         self._is_urgent = False
-        self._core_count = 1
+        self._core_count, self._cpu_type = 1, ""
         self._sent: messages.DesiredState | None = None
         """None until the process is ready."""
         self._timer = DeferredCall(context.runtime, self._update_process)
@@ -152,6 +152,7 @@ class Verifier:
     def _handle_report(self, report: messages.Report) -> None:
         context, job = self._context, self._job
         if self._sent is None:
+            self._cpu_type = report.cpu_type
             fields = (context.step_id, _REPORT_INTERVAL_S, messages.WeightSpec(), (), ())
             self._sent, self._advanced_at = messages.DesiredState(0, 0, *fields), context.get_time()
         for attempt in report.attempts:
@@ -160,7 +161,7 @@ class Verifier:
         self._update_process()
 
     def _handle_term(self, job: _Job, gradient_index: int, term: Term) -> None:
-        if job.audit.add_repeated_term(job.role_id, None, gradient_index, term):
+        if job.audit.add_repeated_term(job.role_id, None, gradient_index, term, self._cpu_type):
             self._finish_job(job)
         else:
             self._on_result(job.audit)

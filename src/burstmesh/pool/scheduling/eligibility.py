@@ -24,7 +24,10 @@ class Eligibility:
         self._list_workers = list_workers
 
     def create_filter(self, avoided_workers: Collection[Worker]) -> Callable[[Worker], bool]:
-        """Accept other machines. The peer's comes last, since the verifier votes for it."""
+        """Accept other machines. The peer's comes last, since the verifier votes for it.
+
+        Those of the same CPU type come first, since only they reveal an error of a few bits.
+        """
         manager, healthy = self._manager, self._healthy_workers
 
         def is_other(worker: Worker) -> bool:
@@ -36,10 +39,15 @@ class Eligibility:
         def is_remote(worker: Worker) -> bool:
             return is_on_other_machine(worker) and not manager.is_on_peer_machine(worker)
 
+        cpu_types = {worker.cpu_type for worker in avoided_workers} - {""}
+
+        def has_same_cpu_type(worker: Worker) -> bool:
+            return worker.cpu_type in cpu_types and is_remote(worker)
+
         def is_beside_peer(worker: Worker) -> bool:
             return is_other(worker) and manager.is_peer_host(worker)
 
-        filters = (is_remote, is_on_other_machine)
+        filters = [has_same_cpu_type] * bool(cpu_types) + [is_remote, is_on_other_machine]
         return next((accepts for accepts in filters if any(map(accepts, healthy))), is_beside_peer)
 
     def iterate_workers(self, avoided_workers: Collection[Worker]) -> Iterator[Worker]:
