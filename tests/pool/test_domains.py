@@ -75,3 +75,27 @@ def test_the_successor_of_a_convicted_worker_is_no_other_machine(host_count):
     machine.cpu_set = CpuSet("restarted pilot", 1)
     simulated.start_worker(machine)
     assert any(worker.cpu_set == machine.cpu_set for worker in manager.ready) == is_only_host
+
+
+def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
+    simulated = PilotPool(1, [1, 1])
+    machine, manager = simulated.machines[0], simulated.pool.manager
+    faulty_worker = next(iter(manager.ready))
+    simulated.kill_workers(machine)
+    simulated.wait_until(lambda: faulty_worker not in manager.ready)
+    machine.cpu_set = CpuSet("restarted pilot", 1)
+    simulated.start_worker(machine)
+    manager.exclude_host(faulty_worker, "is faulty")
+    assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
+
+
+@pytest.mark.parametrize(("successor_count", "has_other_host"), [(2, True), (1, False)])
+def test_clones_that_follow_a_convicted_machine_are_not_excluded(successor_count, has_other_host):
+    simulated = PilotPool(1, [1] * (1 + has_other_host))
+    machine, manager = simulated.machines[0], simulated.pool.manager
+    faulty_worker = next(iter(manager.ready))
+    simulated.kill_workers(machine)
+    simulated.wait_until(lambda: faulty_worker not in manager.ready)
+    clones = [simulated.add_machine(1, machine.host) for _ in range(successor_count)]
+    manager.exclude_host(faulty_worker, "is faulty")
+    assert simulated.get_excluded_hosts() and list_ready_machines(simulated) >= set(clones)

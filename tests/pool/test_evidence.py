@@ -172,3 +172,40 @@ def test_a_transient_read_error_loses_no_exclusion(tmp_path, monkeypatch):
     content = (tmp_path / EVIDENCE_FILE_NAME).read_bytes()
     monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=[OSError(errno.EIO, "EIO"), content]))
     assert [e.host for e in open_evidence(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
+
+
+def test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum(tmp_path):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
+    simulated.run_step()
+    machine = simulated.add_machine(1, Host("renamed", "boot-9"))
+    simulated.corruptions[machine] = flip_low_bit
+    simulated.run_step()
+
+
+@pytest.mark.parametrize("faulty_index", range(3))
+def test_a_host_whose_exclusion_a_restore_has_lost_delivers_no_wrong_sum(tmp_path, faulty_index):
+    hosts = [Host(f"host-{index}", f"boot-{index}") for index in range(3)]
+    start_pool(tmp_path, hosts, audit_fraction=0.01).run_step()
+    simulated = start_pool(tmp_path, hosts, audit_fraction=0.01)
+    simulated.corruptions[simulated.machines[faulty_index]] = flip_low_bit
+    simulated.run_step()
+    assert simulated.get_excluded_hosts() == [hosts[faulty_index].name]
+
+
+@pytest.mark.parametrize("has_exclusion", [False, True])
+def test_workers_audit_the_first_tasks_of_new_machines_only_after_an_exclusion(
+    tmp_path, has_exclusion
+):
+    if has_exclusion:
+        exclude_faulty_host(tmp_path)
+    simulated, machine_count = start_pool(tmp_path, [], audit_fraction=0.001, shard_count=6), 6
+    add_earlier_norms(simulated.pool)
+    for step in range(3):
+        for machine in simulated.machines:
+            simulated.kill_workers(machine)
+        for index in range(machine_count):
+            simulated.add_machine(1, Host(f"function-{step}-{index}", f"boot-{step}-{index}"))
+        assert simulated.run_step() < (2.5 if has_exclusion else 1.5) * SHARD_S
+    assert simulated.counters["audit"] == 3 * machine_count * has_exclusion
+    assert not simulated.counters["verification"]

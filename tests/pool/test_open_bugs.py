@@ -2,41 +2,14 @@
 
 import pytest
 
-from burstmesh.pool.audits import auditor
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.transfer.messages import BoundaryCredit, CpuSet, Host
+from burstmesh.transfer.messages import BoundaryCredit
 from tests.pool.test_canary import inject_fault
-from tests.pool.test_evidence import FAULTY_HOST, exclude_faulty_host, start_pool
+from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
-from tests.pool.test_tasks_without_targets import mask_all_targets
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import create_warm_pool
-
-LOSS_CHUNK_SIZE = 64
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new pilot looks like a clone")
-def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
-    simulated = PilotPool(1, [1, 1])
-    machine, manager = simulated.machines[0], simulated.pool.manager
-    faulty_worker = next(iter(manager.ready))
-    simulated.kill_workers(machine)
-    simulated.wait_until(lambda: faulty_worker not in manager.ready)
-    machine.cpu_set = CpuSet("restarted pilot", 1)
-    simulated.start_worker(machine)
-    manager.exclude_host(faulty_worker, "is faulty")
-    assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a new host's first task is trusted")
-def test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum(tmp_path):
-    exclude_faulty_host(tmp_path)
-    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
-    simulated.run_step()
-    machine = simulated.add_machine(1, Host("renamed", "boot-9"))
-    simulated.corruptions[machine] = flip_low_bit
-    simulated.run_step()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
@@ -60,24 +33,6 @@ def test_peer_machine_without_another_host_delivers_no_repeatable_wrong_sum():
     simulated = create_pool_with_faulty_peer([], 1, flip_low_bit)
     if attempt_step(simulated):
         simulated.finish_step()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a loss or a target selects it")
-def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
-    def corrupt_gradient(values):
-        if values.size > LOSS_CHUNK_SIZE:
-            flip_low_bit(values)
-
-    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
-    simulated.run_step()
-    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
-    simulated.corruptions[simulated.machines[0]] = corrupt_gradient
-    with mask_all_targets(simulated):
-        for _ in range(6):
-            simulated.run_unchecked_step()
-            if simulated.counters["audit_mismatch"]:
-                break
-    assert simulated.counters["audit_mismatch"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a credit has no timeout")

@@ -8,7 +8,9 @@ from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row, has_targets
 from burstmesh.pool.audits import auditor
 from tests.pool.test_evidence import HEALTHY_HOSTS
 from tests.pool.test_faulty_peer_machine import start_tied_pool
-from tests.support.faulty_hosts import PilotPool
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+
+LOSS_CHUNK_SIZE = 64
 
 
 @contextlib.contextmanager
@@ -90,3 +92,20 @@ def test_the_only_task_with_targets_is_audited_in_the_first_step(monkeypatch):
     monkeypatch.setattr(auditor, "has_targets", lambda rows, _: rows[-1, 1] == 2)
     simulated.run_step()
     assert simulated.counters["verification"] or simulated.counters["audit"]
+
+
+def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
+    def corrupt_gradient(values):
+        if values.size > LOSS_CHUNK_SIZE:
+            flip_low_bit(values)
+
+    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
+    simulated.run_step()
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    simulated.corruptions[simulated.machines[0]] = corrupt_gradient
+    with mask_all_targets(simulated):
+        for _ in range(6):
+            simulated.run_unchecked_step()
+            if simulated.counters["audit_mismatch"]:
+                break
+    assert simulated.counters["audit_mismatch"]

@@ -44,17 +44,26 @@ def choose_exclusion_keys(faulty_worker: Worker, workers: Iterable[Worker]) -> s
     """Return the widest keys that cover only the machine of `faulty_worker`, and not all `workers`.
 
     Equal names and boot ids with different machine ids are those of cloned machines, unless an
-    operator has given the name. A memory domain would end with the last worker of its machine.
+    operator has given the name, or they follow each other, as the pilots of one machine do.
+    A memory domain would end with the last worker of its machine.
     """
     host_keys = list_host_keys(faulty_worker.registration)
-    members, are_covered = [faulty_worker], []
+    members, covered, has_other_host = [faulty_worker], [], False
     for worker in workers:
         if worker.machine_id == faulty_worker.machine_id:
             members.append(worker)
-        elif not worker.registration.is_aggregator:
-            are_covered.append(not host_keys.isdisjoint(list_host_keys(worker.registration)))
-    if not are_covered:
+        elif worker.registration.is_aggregator:
+            continue
+        elif host_keys.isdisjoint(list_host_keys(worker.registration)):
+            has_other_host = True
+        else:
+            covered.append(worker)
+    if not (covered or has_other_host):
         return set()
-    if not (all if faulty_worker.registration.host.is_named else any)(are_covered):
+    heard_at = max(worker.heard_at for worker in members)
+    has_clone = len({w.machine_id for w in covered}) > 1 or any(
+        worker.ready_at <= heard_at for worker in covered
+    )
+    if has_other_host and (faulty_worker.registration.host.is_named or not has_clone):
         return host_keys
     return {worker.registration.cpu_set.set_id for worker in members}

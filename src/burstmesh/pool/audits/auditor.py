@@ -214,6 +214,8 @@ class Auditor:
             return
         for audit in state.audits.values():
             audit.original.is_complete = True
+            if audit.terms.gradient_norm and not self._is_worth_sampling(audit):
+                audit.reason = "it has a gradient, but neither a loss nor a target"
         state.update_outliers(state.audits.values())
         if state.lacks_reference:
             for get_norm in _WHOLE_NORM_GETTERS:
@@ -500,7 +502,7 @@ class Auditor:
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
         """Require one audit of each overdue machine. It can begin together with its attempt."""
         context, audits = self._context, self._open[assignment].audits.values()
-        if context.config.audit_fraction in (0, 1) or context.run.model.family == "custom":
+        if context.config.audit_fraction in (0, 1):
             return
         has_totals = assignment.incomplete != assignment.gradient_indices
         machine_count = len({worker.machine_id for worker in self._manager.list_computing()})

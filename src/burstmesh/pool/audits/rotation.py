@@ -9,8 +9,8 @@ from burstmesh.pool.evidence import EvidenceLedger
 
 _MAX_KEY_COUNT = 8192
 """Beyond this, the steps of the machines and failure domains that were added first are dropped."""
-_SAVE_INTERVAL_S = 60.0
-"""After a restart, a sample that was not saved only makes its host's next one due sooner."""
+_UNCONFIRMED_STEP = -(1 << 40)
+"""Makes a machine overdue at its first task."""
 _MAX_SAMPLE_STEPS = 16
 """How long a slow verifier may take for a sample of a pool's only machine."""
 
@@ -24,9 +24,11 @@ class SampleRotation:
         self._credit_shards = 0.0
         self._machine_steps: dict[tuple[str, bool], int] = {}
         """The step of the latest confirmed sample, or the one before the first task."""
-        self._domain_steps = dict(ledger.evidence.audited_steps)
-        """The same by failure domain. Machine ids last only as long as a pilot and the peer."""
-        self._saved_at = -math.inf
+        self._domain_steps = dict.fromkeys(ledger.evidence.audited_steps, _UNCONFIRMED_STEP)
+        """The same by failure domain. Machine ids last only as long as a pilot and the peer.
+
+        The saved steps may be of a backup from before an exclusion, so they confirm nothing.
+        """
         self._slow_verdict: tuple[str, int] | None = None
         """The machine id and the step of the latest verdict of a verifier that is too slow."""
 
@@ -56,7 +58,9 @@ class SampleRotation:
     def count_unsampled_steps(self, worker: Worker, audit: Audit) -> int:
         """Return the steps from the latest confirmed sample of `worker`'s machine to `audit`."""
         step, key = audit.step_id.step, (worker.machine_id, audit.is_training)
-        domain_step = self._domain_steps.get(_get_domain_key(worker, audit), step)
+        domain_step = self._domain_steps.get(
+            _get_domain_key(worker, audit), self._get_initial_step(step)
+        )
         return step - self._machine_steps.get(key, domain_step)
 
     def choose_samples(
@@ -96,23 +100,24 @@ class SampleRotation:
             return  # A required audit of a later step has overtaken this sample.
         self._machine_steps[worker.machine_id, audit.is_training] = step
         self._domain_steps[_get_domain_key(worker, audit)] = step
-        if self._context.get_time() > self._saved_at + _SAVE_INTERVAL_S:
-            self._save_steps()
 
     def _add_machine(self, worker: Worker, audit: Audit) -> tuple[str, bool]:
-        """Return the machine's key. A saved step is ahead of the current one after a fork."""
+        """Return the machine's key. A new failure domain is saved."""
         key, domain_key = (worker.machine_id, audit.is_training), _get_domain_key(worker, audit)
         if self._domain_steps.get(domain_key, math.inf) > audit.step_id.step:
-            self._domain_steps[domain_key] = audit.step_id.step - 1
+            self._domain_steps[domain_key] = self._get_initial_step(audit.step_id.step - 1)
             self._save_steps()
         self._machine_steps[key] = self._machine_steps.pop(key, self._domain_steps[domain_key])
         if len(self._machine_steps) > _MAX_KEY_COUNT:
             del self._machine_steps[next(iter(self._machine_steps))]
         return key
 
+    def _get_initial_step(self, step: int) -> int:
+        """An unknown failure domain may be an excluded host with another name and boot id."""
+        return _UNCONFIRMED_STEP if self._ledger.evidence.exclusions else step
+
     def _save_steps(self) -> None:
         self._domain_steps = dict(list(self._domain_steps.items())[-_MAX_KEY_COUNT:])
-        self._saved_at = self._context.get_time()
         self._ledger.update_evidence(audited_steps=dict(self._domain_steps))
 
 
