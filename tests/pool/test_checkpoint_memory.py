@@ -1,7 +1,7 @@
 """The memory of a worker that holds others' stage boundaries."""
 
 from burstmesh.testbed.simulator.network import SimulatedLink
-from burstmesh.transfer.messages import Boundary
+from burstmesh.transfer.messages import Boundary, BoundaryCredit
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 BUDGET_BYTES = 4 * 32
@@ -32,3 +32,21 @@ def test_a_paused_holder_is_sent_no_more_boundaries_than_its_budget_holds(monkey
     holder.process.resume()
     simulated.wait_until(lambda: sum(sizes) > BUDGET_BYTES, SHARD_S)
     simulated.finish_step()
+
+
+def test_paused_sender_keeps_no_credit_for_a_boundary_after_its_step(monkeypatch):
+    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
+    simulated = create_warm_pool(4, workers=4, profile=profile)
+    workers = list(simulated.launcher.workers.values())
+    (holder,) = [worker for worker in workers if worker.is_aggregator]
+    store, send, paused = holder.session.worker._checkpoints, SimulatedLink.send, []
+
+    def pause_first_receiver(link, message, *arguments, **options):
+        if isinstance(message, BoundaryCredit) and not paused:
+            paused.extend(worker for worker in workers if worker.host.identity == link.remote)
+            paused[0].process.pause()
+        send(link, message, *arguments, **options)
+
+    monkeypatch.setattr(SimulatedLink, "send", pause_first_receiver)
+    simulated.run_step()
+    assert paused and not store._reserved_bytes

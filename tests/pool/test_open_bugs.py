@@ -2,14 +2,12 @@
 
 import pytest
 
-from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.transfer.messages import BoundaryCredit
+from burstmesh.transfer.messages import Host
 from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
-from tests.support.pool_simulation import create_warm_pool
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
@@ -35,20 +33,9 @@ def test_peer_machine_without_another_host_delivers_no_repeatable_wrong_sum():
         simulated.finish_step()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a credit has no timeout")
-def test_paused_sender_keeps_no_credit_for_a_boundary_after_its_step(monkeypatch):
-    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
-    simulated = create_warm_pool(4, workers=4, profile=profile)
-    workers = list(simulated.launcher.workers.values())
-    (holder,) = [worker for worker in workers if worker.is_aggregator]
-    store, send, paused = holder.session.worker._checkpoints, SimulatedLink.send, []
-
-    def pause_first_receiver(link, message, *arguments, **options):
-        if isinstance(message, BoundaryCredit) and not paused:
-            paused.extend(worker for worker in workers if worker.host.identity == link.remote)
-            paused[0].process.pause()
-        send(link, message, *arguments, **options)
-
-    monkeypatch.setattr(SimulatedLink, "send", pause_first_receiver)
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a new host's first task is trusted")
+def test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum(tmp_path):
+    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
     simulated.run_step()
-    assert not store._reserved_bytes
+    simulated.corruptions[simulated.add_machine(1, FAULTY_HOST)] = flip_low_bit
+    simulated.run_step()

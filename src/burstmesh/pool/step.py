@@ -102,6 +102,7 @@ class PoolStep:
             integrity.handle_root_mismatch,
         )
         self._checkpoints = CheckpointStore(
+            context.runtime,
             _CHECKPOINT_BYTES,
             weight_verifier,
             partial(integrity.handle_saved_boundary, None),

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from burstmesh.runtime import Buffer, Link
+from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.transfer.digests import is_boundary_intact
 from burstmesh.transfer.messages import (
     Boundary,
@@ -16,6 +16,10 @@ from burstmesh.transfer.messages import (
     CheckpointRequest,
 )
 from burstmesh.transfer.weight_verifier import WeightVerifier
+
+_POLL_INTERVAL_S = 1.0
+_MAX_SILENT_POLL_COUNT = 5
+"""The timeout of a credit. A pause of this process counts as a single poll."""
 
 
 class CheckpointStore:
@@ -31,11 +35,13 @@ class CheckpointStore:
 
     def __init__(
         self,
+        runtime: Runtime,
         budget_bytes: int,
         verifier: WeightVerifier,
         on_mismatch: Callable[[int], None],
         on_corrupt: Callable[[], None],
     ) -> None:
+        self._runtime = runtime
         self._verifier = verifier
         self._on_mismatch = on_mismatch
         self._on_corrupt = on_corrupt
@@ -100,6 +106,22 @@ class CheckpointStore:
                     excess_bytes -= stored_bytes
             self._reserved_bytes[key] = self._offered_bytes.pop(key)
             key[0].send(BoundaryCredit(*key[1:]))
+            self._watch_credit(key, -1, 0)
+
+    def _watch_credit(
+        self, key: tuple[Link, int, BoundaryKey], previous_bytes: int, poll_count: int
+    ) -> None:
+        """Close a silent sender's link. Otherwise its values could still exceed the budget."""
+        if key not in self._reserved_bytes:
+            return
+        counts = key[0].get_statistics()  # The credit itself may be queued behind other data.
+        total_bytes = counts.received_bytes + counts.arrived_bytes + counts.acknowledged_bytes
+        poll_count = poll_count + 1 if total_bytes == previous_bytes else 0
+        if poll_count == _MAX_SILENT_POLL_COUNT:
+            key[0].close()
+        else:
+            watch = partial(self._watch_credit, key, total_bytes, poll_count)
+            self._runtime.call_later(_POLL_INTERVAL_S, watch)
 
     def _store_boundary(self, message: Boundary, values: Buffer) -> None:
         self.received_bytes += len(values)

@@ -112,6 +112,7 @@ class WorkerStateMachine:
         )
         self._reducer = Reducer(runtime, self._chunks, self._budget, self, resources.shared_memory)
         self._checkpoints = CheckpointStore(
+            runtime,
             plan.held_checkpoint_bytes,
             self._verifier,
             partial(self.handle_boundary_mismatch, is_loaded=False),
