@@ -3,6 +3,8 @@
 import pytest
 
 from burstmesh.transfer.weight_fetcher import LOCK_TIMEOUT_S
+from tests.pool.test_samples import create_sampling_pool
+from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 
@@ -43,3 +45,31 @@ def test_a_reader_that_has_lost_its_claim_adds_no_sum_and_is_not_accused(is_rest
     assert simulated.counters["claim_lost"] == 1
     assert not simulated.counters["faulty_worker"]
     assert not simulated.pool.manager.ledger.evidence.list_accused_names()
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_a_lost_page_of_the_peers_segment_is_a_fault_of_the_peer(has_reader):
+    simulated = PilotPool(1, [], has_earlier_norms=True)
+    machine = simulated.add_local_workers(1)
+    simulated.start_step()
+    simulated.advance_time(SHARD_S / 2)
+    if not has_reader:
+        simulated.kill_workers(machine)
+    segments = simulated.pool.step.weights.store.segments
+    segments._get_claim_entry(segments.own)[0] = 0
+    simulated.start_worker(machine)
+    simulated.wait_until(lambda: simulated.failures, 2 * SHARD_S)
+    assert "the pool's copy" in simulated.failures.pop()
+    simulated.run_step()
+    assert not (simulated.failures or simulated.counters["faulty_worker"])
+
+
+def test_a_lost_page_of_a_samples_weights_is_a_fault_of_the_peer():
+    simulated = create_sampling_pool(10)
+    segments = simulated.pool._publisher._copy.store.segments
+    segments._get_claim_entry(segments.own)[0] = 0
+    simulated.wait_until(lambda: simulated.failures, 12 * SHARD_S)
+    assert "the pool's copy" in simulated.failures.pop()
+    for _ in range(14):
+        simulated.run_step()
+    assert simulated.counters["verification"] and not simulated.failures

@@ -244,6 +244,10 @@ class Pool:
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         worker = self.manager.connected.get(link)
+        if isinstance(message, messages.Report) and (
+            message.has_lost_claim or message.requested_weights
+        ):
+            self._check_claim(message.generation)
         match message:
             case _ if link is self._verifier.link:
                 self._verifier.handle_message(link, message)
@@ -277,6 +281,12 @@ class Pool:
         if worker := self.manager.connected.get(link):
             self.usage.sample_cores()
             self.manager.handle_loss(worker)
+
+    def _check_claim(self, generation: int) -> None:
+        if self._publisher.is_claim_corrupt(generation):
+            self._handle_peer_fault(
+                "the claim number has changed in the pool's copy of the weights"
+            )
 
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()

@@ -131,6 +131,12 @@ class WeightSegments:
         """Return whether the owner of an acquired segment may have changed it since."""
         return any(self._get_claim_entry(s)[0] != number for s, number in self._locked.items())
 
+    def is_own_claim_corrupt(self, generation: int) -> bool:
+        """Return whether the own segment has lost the claim number of `generation`."""
+        if not self.own or self.own_generation != generation:
+            return False
+        return self._get_claim_entry(self.own)[0] != self._own_claim_number
+
     def release_locks(self) -> None:
         while self._locked:
             self._memory.release_lock(self._locked.popitem()[0])

@@ -95,6 +95,11 @@ class WeightPublisher:
         for slot in self._slots:
             slot.is_open &= slot.store.generation != generation
 
+    def is_claim_corrupt(self, generation: int) -> bool:
+        """A lost page of a spill file reads as zeros, which readers take for a reused segment."""
+        slots = (slot for slot in (*self._slots, self._copy) if slot.is_open or slot is self._copy)
+        return any(slot.store.segments.is_own_claim_corrupt(generation) for slot in slots)
+
     def handle_request(self, link: Link, request: WeightRequest) -> None:
         """The other generations' servers drop the link's earlier requests."""
         requested = (s for s in self._slots if s.store.generation == request.generation)
