@@ -27,5 +27,4 @@ A negated gradient has the distance 2, and a doubled one 0.5. Trained weights, d
 
 `tests/pool/test_negated_gradients.py` repeats the fault in real processes: all 8 steps equal the reference's.
 
-An error within the tolerance still commits. Requiring equal bits between equal CPU types would find it there. That needs the type in the pool's protocol, and was
-not tried. `test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch` is expected to fail.
+Hosts of one CPU type are now [compared by their bits](bugs/torch-audits-across-cpu-types.md), and that entry has the distances with trained weights.

@@ -4,7 +4,6 @@
 - **Symptom.** In a task of 64 shards of English text, a shard with 19 to 25 times the median shard's norm committed without a hold.
 - **Cause.** A term reported at least its sum's norm divided by the square root of the shard count. Real gradients are correlated, so that value set the median, at up to 8 times a shard's norm.
 - **Fix.** It is divided by the shard count, as the loss's is. The simulator's engine now reports its shards' norms itself.
-- **Limit.** The median is that of the tasks' largest shards, which is higher than the median shard's if shards are very unequal, as with a loss mask.
-  An error that arises only in the addition of n shards is an outlier from 16 n times a shard's norm.
+- **Follow-up.** That hid [a wrong addition](wrong-sum-of-many-shards-commits.md), so the reference now has [a field of its own](unequal-shards-raise-the-outlier-limit.md).
 - **Cost.** None measured.
 - **Test.** `test_correlated_shards_do_not_raise_the_reported_norm`.

@@ -8,5 +8,5 @@
   a tester (a model) saw exclusions after 11 to 48 steps with 6 hosts. A task is now skipped if the peer's own tokens have no target, and its loss is 0.
 - **The first step** after a start trusts the median of its hosts, which one host sets if only its shards have targets. Such a step now audits its largest terms.
 - **Test.** `tests/pool/test_tasks_without_targets.py`.
-- **Still open:** a nonzero gradient of a task without targets could select it for a sample; that was not tried.
-  `test_nonzero_gradient_of_a_task_without_targets_is_sampled` is expected to fail.
+- **Follow-up.** A nonzero gradient of a task without targets or loss was never audited, since samples are chosen at the loss. It now requires an audit,
+  which costs a healthy pool nothing. Test: `test_nonzero_gradient_of_a_task_without_targets_is_sampled`.

@@ -1,14 +1,21 @@
-# With the torch engine, audits can exclude a healthy host of another CPU type (open)
+# With the torch engine, audits excluded healthy hosts and passed small errors
 
 - **Found by** an independent tester (a model).
-- **Symptom.** In `"mixed"` precision, a host with AVX2 beside a peer with AVX-512 was excluded after 24 to 40 steps at `audit_fraction =
-  1`. Chunks that the verdict ignores also began a dispute, which held the sums in 12 of 14 audited steps of a wider model.
-- **Cause.** [The tolerance](../gradient-projections.md) was measured at step 1. With trained weights, the tester measured distances of 0.3
-  to 0.4 in chunks with 2^-9 of the largest norm, and up to 1.4 in smaller ones. `Audit.compare_chunk` lacked the verdict's exemption of
-  negligible chunks.
-- **Fix.** Only of the disputes: `compare_chunk` has that exemption, which changes no verdict.
-- **Rejected.** By reasoning, not by a run: a wider tolerance across CPU types, or one for the whole task. A halved, zeroed or permuted
-  small chunk has a distance of 0.5 to 1.4 too, so a faulty host that is found now would pass. Only a repetition on the host's own CPU type
-  separates the two. That needs the type in `Registration`, and either a second such host or a verifier that emulates it.
-- **Cost.** None known.
-- **Test.** `tests/pool/test_torch_audits.py`, where the exclusion is an expected failure.
+- **Symptom.** In `"mixed"` precision, a host with AVX2 beside a peer with AVX-512 was excluded after 24 to 40 steps at `audit_fraction = 1`.
+  And a gradient that was a tenth too large passed every audit.
+- **Cause.** One [tolerance](../gradient-projections.md), measured at step 1, served all pairs of hosts. With trained weights, a small chunk's rounding
+  error does not shrink with its norm. Between AVX-512 and emulated AVX2 or SSE, over 8 shards of GPT-2 and Llama models at steps 40 and 400:
+
+  | Chunk's norm, of the largest | 2^-7 | 2^-6 | 2^-5 | 2^-4 and more |
+  |---|---|---|---|---|
+  | Largest relative distance | 0.53 | 0.13 | 0.23 | 0.05 |
+
+- **Fix.** Workers report a [CPU type](../../docs/internals/pool.md#cpu-types). Within one, audits require equal bits, and a repetition prefers that type.
+  Across types in mixed precision, a chunk may also differ by 1/16 of the largest one's norm, four times the largest measured difference. That alone
+  would hide a wrong small chunk, so a sample that needs it leaves its host overdue, and a host of its own type then audits it.
+- **Limits.** The tolerance remains for a host that no independent repeater of its type audits. If only two hosts have the type and differ slightly, both
+  become suspect, and the verifier's tolerance then confirms both. A model that is deterministic in only some runs can get a healthy host excluded.
+  Deep models, experts with trained routers and Arm were not measured.
+- **Cost.** A model that is not deterministic needs three results for each audit; not measured.
+- **Checked** on real processes at `audit_fraction = 1`, once each: 62 steps of an AVX2 host beside an AVX-512 peer, and 120 steps of two equal hosts with 6 kills. Neither had a mismatch.
+- **Test.** `tests/pool/test_torch_audits.py`, `tests/pool/test_negated_gradients.py`.

@@ -9,6 +9,7 @@ from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.testbed.simulator.pool_scenario import PoolScenario
 from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.simulator.test_retraction import FaultyLab
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
 
@@ -48,3 +49,10 @@ def test_simulator_finds_a_pool_that_does_not_wait_for_audits(monkeypatch):
     monkeypatch.setattr(Auditor, "_find_reason", lambda *_: None)
     failures = (run_pool_seed(seed).failure or "" for seed in iterate_small_seeds())
     assert any(failure.startswith("P2") for failure in failures)
+
+
+def test_every_pool_learns_the_norms_of_each_commit():
+    lab = FaultyLab(3, is_leader=False, is_healthy=True)
+    peers = [lab.peer, *lab.others]
+    lab.simulation.require_step("a healthy mesh", 3, lambda: peers)
+    assert all(peer.pool._audits.norms._committed_norms.keys() >= {1, 2, 3} for peer in peers)

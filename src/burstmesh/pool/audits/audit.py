@@ -217,7 +217,7 @@ class Audit:
         results = [r for r in self.repetitions.values() if gradient_index in r.terms]
         if results and (original := self.original.terms.get(gradient_index)):
             if all(
-                original.checksum == result.terms[gradient_index].checksum
+                self._do_terms_agree(original, result.terms[gradient_index])
                 or not self._list_differences(self.original, result, [gradient_index])
                 for result in results
             ):
@@ -233,6 +233,9 @@ class Audit:
             for first, second in itertools.combinations(results, 2)
             for index in self._list_differences(first, second)
         )
+
+    def _do_terms_agree(self, first: Term, second: Term) -> bool:
+        return first.checksum == second.checksum
 
     def _do_results_agree(self, first: Result, second: Result) -> bool:
         if first.failure or second.failure:
@@ -266,7 +269,7 @@ class Audit:
         return [
             index
             for index, a, b in _pair_terms(first, second, gradient_indices)
-            if a.checksum != b.checksum and not is_rounding(index, a, b)
+            if not (self._do_terms_agree(a, b) or is_rounding(index, a, b))
         ]
 
     def _requires_equal_bits(self, first: Result, second: Result, gradient_index: int) -> bool:

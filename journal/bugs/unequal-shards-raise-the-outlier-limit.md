@@ -1,0 +1,10 @@
+# A task's largest shard raised the limit for outliers
+
+- **Found by** an independent tester (a model), in an unreleased fix.
+- **Symptom.** With very unequal shards, as under a loss mask, a norm far over 16 times the median shard's committed without an audit.
+- **Cause.** A term had one norm, its largest shard's, which was both tested and part of the median. Whatever made the test stricter also raised the limit.
+- **Fix.** A term also has its median shard's norm, without the shards that are 0, and only those set the limit. If the sum exceeds what its shards can add
+  up to, it is rounding noise or wrong, and its share for one shard replaces that median.
+- **Limit.** The reference is the median of the tasks' medians.
+- **Cost.** 4 bytes a term. A healthy shard of over 16 times the median is audited, as it always was in a task of its own; not measured.
+- **Test.** `test_the_largest_shards_of_tasks_do_not_raise_the_limit`, `tests/worker/test_term_norms.py`.
