@@ -251,12 +251,15 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restore_after_a_reboot
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="no message of the lab arrives")
 def test_a_majority_commits_no_sums_that_a_cut_off_lab_has_retracted():
     lab = FaultyLab(3, is_leader=False)
+    disk = SimulatedSlowDisk(lab.leader.process, 2.0)  # Else a complete step is proposed at once.
     lab.wait_until(lambda: lab.peer.node.steps.get_step(lab.step).holds.known.released_ids)
     lab.wait_until(lambda: lab.leader.node.steps.get_step(lab.step).is_complete)
+    lab.world.run_until(lambda: False, 0.1)
     links = {(lab.peer.name, other.name) for other in lab.others}
     lab.simulation.network.cuts["test"] = links | {link[::-1] for link in links}
     lab.accuse_host(is_verdict=True)
     assert not lab.leader.node.consensus.proposal
+    disk.heal()
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
