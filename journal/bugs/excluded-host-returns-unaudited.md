@@ -5,6 +5,7 @@
 - **Cause.** A new failure domain began with a whole turn, and a known one with the turn that `hosts.json` had saved.
 - **Fix.** While any host is excluded, a new domain is overdue at its first task. After a start of the peer, so is every domain in `hosts.json`. Other hosts
   compute those audits, for custom models too.
+- **Follow-up.** A tester (a model) found that such a host could continue a killed worker's task, which only the first worker's turn selected. Every worker of a task now counts.
 - **Rejected.** Auditing every new machine without an exclusion. With machines that live for one step, the pool simulator then repeats every task, and a step without spare cores takes two rounds.
   So a host that the backup does not list is still trusted: `test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum` is expected to fail.
 - **Cost.** That price applies to such a fleet from an exclusion until `readmit`. A restarted peer's first step has one audit for each host.

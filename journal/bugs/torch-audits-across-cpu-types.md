@@ -13,6 +13,8 @@
 - **Fix.** Workers report a [CPU type](../../docs/internals/pool.md#cpu-types). Within one, audits require equal bits, and a repetition prefers that type.
   Across types in mixed precision, a chunk may also differ by 1/16 of the largest one's norm, four times the largest measured difference. That alone
   would hide a wrong small chunk, so a sample that needs it leaves its host overdue, and a host of its own type then audits it.
+- **Regression,** found by an independent tester (a model). That tolerance passed a negated small chunk, and `TORCH_HOME` made another type. It is now at most 0.9 of the
+  chunk's own norm, only chunks below 2^-9 of the largest are ignored, and that variable does not count.
 - **Limits.** The tolerance remains for a host that no independent repeater of its type audits. If only two hosts have the type and differ slightly, both
   become suspect, and the verifier's tolerance then confirms both. A model that is deterministic in only some runs can get a healthy host excluded.
   Deep models, experts with trained routers and Arm were not measured.

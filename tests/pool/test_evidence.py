@@ -209,3 +209,15 @@ def test_workers_audit_the_first_tasks_of_new_machines_only_after_an_exclusion(
         assert simulated.run_step() < (2.5 if has_exclusion else 1.5) * SHARD_S
     assert simulated.counters["audit"] == 3 * machine_count * has_exclusion
     assert not simulated.counters["verification"]
+
+
+def test_a_renamed_host_that_continues_a_killed_workers_task_delivers_no_wrong_sum(tmp_path):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], 0.01, shard_count=1)
+    simulated.run_step()
+    simulated.start_step()
+    simulated.wait_until(lambda: len(simulated.sums) > 3)
+    simulated.kill_workers(simulated.machines[0])
+    simulated.corruptions[simulated.add_machine(1, Host("renamed", "boot-9"))] = flip_low_bit
+    simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])
+    assert simulated.counters["retry"] and not simulated.is_step_finished

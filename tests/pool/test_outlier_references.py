@@ -128,9 +128,9 @@ def test_the_only_term_of_an_unused_chunk_does_not_set_its_own_limit(
 def test_the_largest_shards_of_tasks_do_not_raise_the_limit(monkeypatch):
     """Each task has one shard with 4 times the norm of its others."""
 
-    def add_unequal_norms(original, emitter, gradient_index, _, norm):
-        for shard, factor in enumerate([1, 1, 4]):
-            original(emitter, gradient_index, shard, factor * norm)
+    def add_unequal_norms(original, emitter, gradient_index, large_shard, norm):
+        for shard in emitter._job.shards:
+            original(emitter, gradient_index, shard, norm * (4 if shard == large_shard else 1))
 
     wrap_method(monkeypatch, SumEmitter, "add_shard_norm", add_unequal_norms)
     simulated = create_pool(12, [1, 1, 1])

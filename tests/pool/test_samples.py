@@ -140,3 +140,30 @@ def test_a_pending_sample_is_not_repeated_with_an_amended_model(monkeypatch):
     simulated.pool.cancel(simulated.start_step().step_id, simulated.shards)
     simulated.advance_time(50 * SHARD_S)
     assert simulated.counters["model_change"] and not simulated.counters["verification"]
+
+
+@pytest.mark.parametrize("faulty_index", range(3))
+def test_the_workers_of_a_host_take_turns(faulty_index):
+    simulated = PilotPool(3, [3], audit_fraction=1 / 6, has_earlier_norms=True)
+    simulated.run_step()
+    faulty = simulated.list_workers(simulated.machines[0])[faulty_index]
+    faulty.compute.corrupt_values = flip_low_bit
+    for _ in range(3 * 3):
+        if not simulated.counters["audit_mismatch"]:
+            simulated.run_unchecked_step()
+    assert simulated.counters["audit_mismatch"]
+
+
+def test_only_a_remote_host_ends_the_turn_of_the_peers_machine(monkeypatch):
+    def record_repeaters(original, rotation, audit):
+        if all(map(simulated.pool.manager.is_on_peer_machine, audit.workers)):
+            repeaters.extend(result.worker for result in audit.list_complete())
+        original(rotation, audit)
+
+    repeaters = []
+    wrap_method(monkeypatch, SampleRotation, "add_confirmation", record_repeaters)
+    simulated = PilotPool(2, [1], audit_fraction=0.25, has_earlier_norms=True)
+    simulated.add_local_workers(1)
+    for _ in range(10):
+        simulated.run_step()
+    assert [worker and worker.host for worker in repeaters] == [simulated.machines[0].host] * 2

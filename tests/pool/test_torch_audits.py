@@ -77,7 +77,9 @@ def test_another_cpu_types_rounding_of_trained_weights_is_no_mismatch():
     assert audit.find_verdict() and not audit.is_disputed and audit.is_inconclusive
 
 
-@pytest.mark.parametrize("factors", [(2, 1, 1), (1, 0.5, 1), (1, -1, 1), (1, 1, 64)])
+@pytest.mark.parametrize(
+    "factors", [(2, 1, 1), (1, 0.5, 1), (1, -1, 1), (1, 1, 64), (1, 1, -1), (1, 1, 0)]
+)
 def test_a_large_error_is_a_mismatch_between_cpu_types(factors):
     wrong = CHUNKS * np.reshape(factors, (3, 1))
     assert not do_results_agree(CHUNKS, wrong, cpu_types=("a", "b"), is_mixed_precision=True)
@@ -204,6 +206,7 @@ def test_a_cpu_type_covers_the_processor_the_kernel_variables_and_the_libraries(
     root = write_processor(tmp_path / "first", "aa", "11")
     cpu_types = [compute_cpu_type(root)]
     monkeypatch.setenv("MKL_NUM_THREADS", "3")
+    monkeypatch.setenv("TORCH_HOME", "other")
     assert cpu_types[0] == compute_cpu_type(write_processor(tmp_path / "larger", "aaa", "111"))
     cpu_types.append(compute_cpu_type(write_processor(tmp_path / "model", "bb", "11")))
     cpu_types.append(compute_cpu_type(write_processor(tmp_path / "cache", "aa", "22")))

@@ -109,7 +109,7 @@ def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
 
 
-def build_term(shard_factors, sum_factor):
+def build_term(shard_factors, sum_factor, target_counts=()):
     """Return a term's norm and median norm. All factors refer to the norm of one unit shard."""
 
     values = np.geomspace(100, 200, 64).repeat(64)  # One block's estimate is a power of two.
@@ -119,11 +119,11 @@ def build_term(shard_factors, sum_factor):
 
     settings, shards = SimpleNamespace(quantum_shift=0), range(len(shard_factors))
     job = SimpleNamespace(role_id=1, shards=shards, settings=settings)
-    emitter = compute.SumEmitter(job, is_exact=True)
+    emitter = compute.SumEmitter(job, True, target_counts)
     unit_norm = math.sqrt(summarize_packed(pack_values(1), values.size)[1])
     for shard, factor in enumerate(shard_factors):
-        emitter.add_shard_norm(0, shard, factor * unit_norm)
-    chunk = SimpleNamespace(chunk=True, index=0, size=values.size)
+        emitter.add_shard_norm(1, shard, factor * unit_norm)
+    chunk = SimpleNamespace(chunk=True, index=1, size=values.size)
     (term,) = decode_terms(emitter.build_term(chunk, pack_values(sum_factor), b""))
     return term["norm"] / unit_norm, term["median_norm"] / unit_norm
 
@@ -143,3 +143,15 @@ def test_a_healthy_sum_of_the_largest_task_is_no_outlier(shard_factor):
 
 def test_shards_without_targets_do_not_set_the_median():
     assert build_term([0, 0, 0, 1, 2, 4], 4)[1] == pytest.approx(2)
+
+
+@pytest.mark.parametrize(("long_factor", "is_outlier"), [(25, False), (5 * 17, True)])
+def test_a_shards_targets_explain_its_norm(long_factor, is_outlier):
+    factors, target_counts = [1] * 29 + [long_factor] * 3, [4] * 29 + [100] * 3
+    norm, median_norm = build_term(factors, math.hypot(*factors), target_counts)
+    assert median_norm == pytest.approx(1) and (norm > 16) == is_outlier
+
+
+def test_the_long_answers_of_other_shards_do_not_hide_a_wrong_short_one():
+    factors, target_counts = [17] + [1] * 28 + [5] * 3, [4] * 29 + [100] * 3
+    assert build_term(factors, math.hypot(*factors), target_counts)[0] > 16

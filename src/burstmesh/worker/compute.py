@@ -1,13 +1,13 @@
 """The interface between a worker's event thread and whatever computes its attempts."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple, Protocol
 
 from burstmesh.config.run import ShardSettings
-from burstmesh.model.layout import GradientChunk
+from burstmesh.model.layout import LOSS_INDEX, GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed, unpack
 from burstmesh.training.projections import project_packed
@@ -63,8 +63,16 @@ class Job:
 class SumEmitter:
     """Finds memory for one job's sums, on the thread that computes them."""
 
-    def __init__(self, job: Job, is_exact: bool) -> None:
-        """Unless `is_exact`, CPU types differ in their bits, so terms need projections."""
+    def __init__(self, job: Job, is_exact: bool, target_counts: Sequence[float] = ()) -> None:
+        """Unless `is_exact`, CPU types differ in their bits, so terms need projections.
+
+        `target_counts` has one entry for each shard, if they may differ.
+        """
+        counts = dict(zip(job.shards, target_counts or [1.0] * len(job.shards), strict=True))
+        median_count = median_low([count for count in counts.values() if count] or [1.0])
+        self._target_ratios = {shard: max(1.0, n / median_count) for shard, n in counts.items()}
+        """A shard's loss may exceed the median shard's by this, and its gradient by the root."""
+        self._ratio_sum = sum(self._target_ratios.values())
         self._job = job
         self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
@@ -79,22 +87,24 @@ class SumEmitter:
     def add_shard_norm(self, gradient_index: int, shard: int, norm: float) -> None:
         """A term reports its largest and its median shard, which the norm of the sum hides."""
         if norm:
+            ratio = self._target_ratios[shard]
+            norm /= ratio if gradient_index == LOSS_INDEX else math.sqrt(ratio)
             self._shard_norms.setdefault(gradient_index, {})[shard] = norm
 
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
-        shard_count = len(self._job.shards)
         if chunk.chunk:
             sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
         shard_norms = self._shard_norms.pop(chunk.index, {}).values()
-        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / shard_count
+        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / self._ratio_sum
         # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
         median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
         # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
         # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
-        norm = max(largest_norm, sum_norm / math.sqrt(shard_count) if chunk.chunk else mean_norm)
+        implied_norm = sum_norm / math.sqrt(self._ratio_sum) if chunk.chunk else mean_norm
+        norm = max(largest_norm, implied_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 

@@ -15,8 +15,8 @@ _PROCESSOR_KEYS = (
     *("CPU implementer", "CPU variant", "CPU part", "Features"),
 )
 _VARIABLE_PREFIXES = (
-    *("ATEN_", "ONEDNN_", "DNNL_", "MKL", "OPENBLAS_", "NPY_", "TORCH_"),
-    *("LD_PRELOAD", "GLIBC_TUNABLES"),
+    *("ATEN_", "ONEDNN_", "DNNL_", "MKL_", "OPENBLAS_", "NPY_"),
+    *("TORCH_MKLDNN_", "TORCH_BLAS_", "LD_PRELOAD", "GLIBC_TUNABLES"),
 )
 
 

@@ -19,6 +19,10 @@ rounding noise, in which CPU types differ completely."""
 _MIXED_ERROR_RATIO = 2.0**-4
 """Likewise. In mixed precision, a small chunk is a difference of large bf16 values, so its distance
 between CPU types does not shrink with its norm. The largest measured one was 2^-6."""
+_MAX_MIXED_TOLERANCE = 0.9
+"""A chunk of zeros has the relative distance 1, and a negated one 2."""
+_MIXED_NEGLIGIBLE_NORM_RATIO = 2.0**-9
+"""In smaller chunks, healthy hosts have had distances of up to 1.4."""
 _IRREPRODUCIBLE_COUNT = 3
 """See `Audit.is_reproducible`. Two differing results could be a faulty and a healthy one."""
 
@@ -129,7 +133,7 @@ class Audit:
 
     @property
     def is_inconclusive(self) -> bool:
-        """Whether the results agree only because of `_MIXED_ERROR_RATIO`."""
+        """Whether the results agree only within the tolerance of mixed precision."""
         return self.is_mixed_precision and all(
             self._list_differences(self.original, result, allows_mixed_error=False)
             for result in self.list_complete()
@@ -261,9 +265,11 @@ class Audit:
             if not index:  # The losses' norm has another unit.
                 return False
             norm, largest_norm = max(a.norm, b.norm), get_largest_norm()
-            if norm <= _NEGLIGIBLE_NORM_RATIO * largest_norm:
+            if not allows_mixed_error:
+                return norm <= _NEGLIGIBLE_NORM_RATIO * largest_norm
+            if norm <= _MIXED_NEGLIGIBLE_NORM_RATIO * largest_norm:
                 return True
-            tolerance = _MIXED_ERROR_RATIO * largest_norm / norm * allows_mixed_error
+            tolerance = min(_MIXED_ERROR_RATIO * largest_norm / norm, _MAX_MIXED_TOLERANCE)
             return are_projections_close(a.projections, b.projections, tolerance)
 
         return [

@@ -494,10 +494,22 @@ class Auditor:
             return
         limit = int(self._weights.has_all_chunks and not self._shared.sample)
         for audit in self._shared.rotation.choose_samples(
-            audits, assignment.step, shard_count, limit
+            audits, assignment.step, shard_count, limit, self._list_local_audits(audits)
         ):
             if not self._find_reason(audit):
                 self._start_sample(audit)
+
+    def _list_local_audits(self, audits: Iterable[Audit]) -> list[Audit]:
+        """Return those of the peer's machine, if a remote host can audit it once it is overdue.
+
+        The verifier may share its fault.
+        """
+        is_local = self._manager.is_on_peer_machine
+        local = [a for a in audits if a.is_training and all(map(is_local, a.workers))]
+        if not local:
+            return []
+        workers = self._scheduler.create_eligibility().iterate_workers(local[0].workers)
+        return [] if all(map(is_local, workers)) else local
 
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
         """Require one audit of each overdue machine. It can begin together with its attempt."""
@@ -508,7 +520,9 @@ class Auditor:
         machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
         rotation, shard_count = self._shared.rotation, len(assignment.indices)
         chosen: dict[str, Audit] = {}
-        for audit in sorted(audits, key=lambda audit: (not audit.is_overdue, len(audit.workers))):
+        for audit in sorted(
+            audits, key=lambda audit: (not audit.is_overdue, rotation.get_priority(audit))
+        ):
             audit.is_overdue = False
             if not audit.is_training or (has_totals and not audit.terms):
                 continue
@@ -520,6 +534,12 @@ class Auditor:
                 and self._has_targets(audit)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True
+            elif len(audit.workers) > 1:  # Such a machine may have continued another one's task.
+                others = (other for other in audit.workers if other.machine_id not in chosen)
+                is_due = any(
+                    rotation.is_overdue(w, audit, machine_count, shard_count) for w in others
+                )
+                audit.is_overdue = is_due and self._has_targets(audit)
 
     def _is_worth_sampling(self, audit: Audit) -> bool:
         """A task without targets confirms nothing. Zeros may be wrong, so its tokens decide."""

@@ -1,7 +1,8 @@
 """Chooses the tasks that the verifier repeats as samples, for one machine after another."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from weakref import WeakKeyDictionary
 
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.context import PoolContext, Worker
@@ -29,6 +30,8 @@ class SampleRotation:
 
         The saved steps may be of a backup from before an exclusion, so they confirm nothing.
         """
+        self._confirmed_at: WeakKeyDictionary[Worker, int] = WeakKeyDictionary()
+        """Each worker's `heard_at` at its latest confirmed audit."""
         self._slow_verdict: tuple[str, int] | None = None
         """The machine id and the step of the latest verdict of a verifier that is too slow."""
 
@@ -55,6 +58,11 @@ class SampleRotation:
         if was_cancelled or self._slow_verdict:
             self._slow_verdict = next(iter(audit.workers)).machine_id, self._context.step_id.step
 
+    def get_priority(self, audit: Audit) -> tuple[int, int]:
+        """Lower is earlier. A fault can be in one process, so a machine's workers take turns."""
+        worker = list(audit.workers)[-1]
+        return len(audit.workers), self._confirmed_at.get(worker, worker.ready_at)
+
     def count_unsampled_steps(self, worker: Worker, audit: Audit) -> int:
         """Return the steps from the latest confirmed sample of `worker`'s machine to `audit`."""
         step, key = audit.step_id.step, (worker.machine_id, audit.is_training)
@@ -64,18 +72,24 @@ class SampleRotation:
         return step - self._machine_steps.get(key, domain_step)
 
     def choose_samples(
-        self, audits: Iterable[Audit], step: int, shard_count: int, limit: int
+        self,
+        audits: Iterable[Audit],
+        step: int,
+        shard_count: int,
+        limit: int,
+        skipped: Collection[Audit] = (),
     ) -> list[Audit]:
         """Return at most `limit` of an assignment's `audits`, which have `shard_count` shards.
 
         The credit paces the samples. A machine whose turn has passed needs none, since it may have
         no task in the steps that have credit. An overdue one has a required audit instead.
+        The audits in `skipped` only begin their machine's turn.
         """
         if not (rate := self._context.config.audit_fraction * shard_count):
             return []
         self._credit_shards = min(self._credit_shards + rate, 1 + rate)
         candidates: dict[tuple[str, bool], list[Audit]] = {}
-        for audit in sorted(audits, key=lambda audit: (len(audit.workers), len(audit.indices))):
+        for audit in sorted(audits, key=self.get_priority):
             worker = audit.terms.get_lineage(max(audit.terms))[0]
             candidates.setdefault(self._add_machine(worker, audit), []).append(audit)
         turn_steps = self.get_turn_steps(len(candidates), shard_count)
@@ -84,6 +98,7 @@ class SampleRotation:
             for key, machine_audits in candidates.items()
             if not any(audit.is_overdue for audit in machine_audits)
             for index, audit in enumerate(machine_audits)
+            if audit not in skipped
         ]
         samples: list[Audit] = []
         for index, sampled_step, audit in sorted(ranked, key=lambda entry: entry[:2])[:limit]:
@@ -96,6 +111,7 @@ class SampleRotation:
     def add_confirmation(self, audit: Audit) -> None:
         """Restart the turn of a machine that has computed all of the confirmed `audit`."""
         step, worker = audit.step_id.step, next(iter(audit.workers))
+        self._confirmed_at[worker] = worker.heard_at
         if self.count_unsampled_steps(worker, audit) < 0:
             return  # A required audit of a later step has overtaken this sample.
         self._machine_steps[worker.machine_id, audit.is_training] = step
