@@ -9,4 +9,4 @@
 - **The first step** after a start trusts the median of its hosts, which one host sets if only its shards have targets. Such a step now audits its largest terms.
 - **Test.** `tests/pool/test_tasks_without_targets.py`.
 - **Follow-up.** A nonzero gradient of a task without targets or loss was never audited, since samples are chosen at the loss. It now requires an audit,
-  which costs a healthy pool nothing. Test: `test_nonzero_gradient_of_a_task_without_targets_is_sampled`.
+  except with a custom model: a tester (a model) showed that its auxiliary loss has such a gradient, so that is audited once its host is overdue. Test: `test_nonzero_gradient_of_a_task_without_targets_is_sampled`.

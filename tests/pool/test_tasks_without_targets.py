@@ -3,6 +3,7 @@
 import contextlib
 
 import numpy as np
+from msgspec.structs import replace
 
 from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row, has_targets
 from burstmesh.pool.audits import auditor
@@ -109,3 +110,19 @@ def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
             if simulated.counters["audit_mismatch"]:
                 break
     assert simulated.counters["audit_mismatch"]
+
+
+def test_the_auxiliary_gradient_of_a_custom_model_is_audited_only_in_its_hosts_turn(monkeypatch):
+    simulated = PilotPool(1, [1], audit_fraction=0.25, has_earlier_norms=True)
+    model, context = simulated.scaled_model, simulated.pool.context
+    simulated.run_step()
+    context.model = replace(context.model, family="custom")
+    context.run = replace(context.run, model=context.model)
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda run, step, chunk, *arguments: (
+        compute_sum(run, step, chunk, *arguments) * bool(chunk.index)
+    )
+    for count in [1, 1, 1, 1, 1, 2]:  # The first step with another model has no reference.
+        simulated.run_step()
+        assert simulated.counters["verification"] == count

@@ -212,9 +212,10 @@ class Auditor:
             self._choose_samples(assignment)
         if assignment.incomplete:
             return
+        needs_targets = self._context.run.model.family != "custom"  # It has no auxiliary loss.
         for audit in state.audits.values():
             audit.original.is_complete = True
-            if audit.terms.gradient_norm and not self._is_worth_sampling(audit):
+            if needs_targets and audit.terms.gradient_norm and not self._is_worth_sampling(audit):
                 audit.reason = "it has a gradient, but neither a loss nor a target"
         state.update_outliers(state.audits.values())
         if state.lacks_reference:
@@ -531,7 +532,7 @@ class Auditor:
             if (
                 worker.machine_id not in chosen
                 and rotation.is_overdue(worker, audit, machine_count, shard_count)
-                and self._has_targets(audit)
+                and (self._has_targets(audit) or terms.gradient_norm)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True
             elif len(audit.workers) > 1:  # Such a machine may have continued another one's task.
