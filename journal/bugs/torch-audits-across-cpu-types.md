@@ -11,13 +11,12 @@
   | Largest relative distance | 0.53 | 0.13 | 0.23 | 0.05 |
 
 - **Fix.** Workers report a [CPU type](../../docs/internals/pool.md#cpu-types). Within one, audits require equal bits, and a repetition prefers that type.
-  Across types in mixed precision, a chunk may also differ by 1/16 of the largest one's norm, four times the largest measured difference. That alone
-  would hide a wrong small chunk, so a sample that needs it leaves its host overdue, and a host of its own type then audits it.
-- **Regression,** found by an independent tester (a model). That tolerance passed a negated small chunk, and `TORCH_HOME` made another type. It is now at most 0.9 of the
-  chunk's own norm, only chunks below 2^-9 of the largest are ignored, and that variable does not count.
+- **Undone.** Across types in mixed precision, a chunk could for a while also differ by 1/16 of the largest one's norm, four times the largest measured difference. That ended
+  the false exclusions. But an independent tester (a model) committed a negated small chunk with it. Capped at 0.9 of the chunk's own norm, it still passed a doubled one, which commit 4aa466f6 finds.
+  A wrong step is worse than a stall, so the tolerance across types is that of 4aa466f6, and **the exclusion of a healthy host is still open.** Untried: a second host of that type as the only judge.
 - **Limits.** The tolerance remains for a host that no independent repeater of its type audits. If only two hosts have the type and differ slightly, both
   become suspect, and the verifier's tolerance then confirms both. A model that is deterministic in only some runs can get a healthy host excluded.
   Deep models, experts with trained routers and Arm were not measured.
 - **Cost.** A model that is not deterministic needs three results for each audit; not measured.
-- **Checked** on real processes at `audit_fraction = 1`, once each: 62 steps of an AVX2 host beside an AVX-512 peer, and 120 steps of two equal hosts with 6 kills. Neither had a mismatch.
+- **Checked** on real processes at `audit_fraction = 1`, once: 120 steps of two equal hosts with 6 kills had no mismatch.
 - **Test.** `tests/pool/test_torch_audits.py`, `tests/pool/test_negated_gradients.py`.

@@ -30,10 +30,9 @@ def create_term(values):
     )
 
 
-def create_audit(original, repetition, cpu_types=("", ""), is_mixed_precision=False):
+def create_audit(original, repetition, cpu_types=("", "")):
     assignment = Assignment(1, range(1), None, (1 << len(original)) - 1, 1)
     audit = Audit(assignment, range(1), None, 1, None, is_exact=False)
-    audit.is_mixed_precision = is_mixed_precision
     attempt = Mock(lineage=[Mock(cpu_type=cpu_type) for cpu_type in cpu_types[:-1]])
     audit.terms.columns[table := TermTable([attempt])] = 0
     for gradient_index, (first, second) in enumerate(zip(original, repetition, strict=True)):
@@ -69,20 +68,24 @@ def test_only_a_chunk_that_the_verdict_counts_begins_a_dispute(scale, has_mismat
     assert audit.is_disputed == has_mismatch
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="audits cannot tell this from a fault in a small chunk",
+)
 def test_another_cpu_types_rounding_of_trained_weights_is_no_mismatch():
     """AVX2 and AVX-512 have differed by 0.4 in a chunk with 2^-9 of the largest norm."""
     original = CHUNKS * [[1], [1], [0.5]]
     noise = np.random.default_rng(1).normal(0, [[0.01], [0.01], [0.4]], CHUNKS.shape)
-    audit = create_audit(original, original * (1 + noise), ("a", "b"), is_mixed_precision=True)
-    assert audit.find_verdict() and not audit.is_disputed and audit.is_inconclusive
+    assert do_results_agree(original, original * (1 + noise), cpu_types=("a", "b"))
 
 
 @pytest.mark.parametrize(
-    "factors", [(2, 1, 1), (1, 0.5, 1), (1, -1, 1), (1, 1, 64), (1, 1, -1), (1, 1, 0)]
+    "factors", [(2, 1, 1), (1, 0.5, 1), (1, -1, 1), (1, 1, 64), (1, 1, -1), (1, 1, 0), (1, 1, 2)]
 )
 def test_a_large_error_is_a_mismatch_between_cpu_types(factors):
     wrong = CHUNKS * np.reshape(factors, (3, 1))
-    assert not do_results_agree(CHUNKS, wrong, cpu_types=("a", "b"), is_mixed_precision=True)
+    assert not do_results_agree(CHUNKS, wrong, cpu_types=("a", "b"))
 
 
 def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch():
@@ -170,11 +173,8 @@ def test_a_model_whose_low_bits_are_random_is_compared_with_the_tolerance(
     assert not (simulated.failures or simulated.pool.get_status().suspect_hosts)
 
 
-@pytest.mark.parametrize(("cpu_types", "is_found"), [("aaa", True), ("abb", False)])
-def test_an_inconclusive_sample_leads_to_an_audit_on_the_hosts_cpu_type(
-    create_torch_pool, cpu_types, is_found
-):
-    """Without a second host of that type, the difference counts as rounding."""
+@pytest.mark.parametrize("cpu_types", ["aaa", "abb"])
+def test_a_verifier_of_another_cpu_type_finds_a_doubled_small_chunk(create_torch_pool, cpu_types):
     simulated = create_torch_pool("b", cpu_types, audit_fraction=0.2)
     model, suspect = simulated.scaled_model, simulated.machines[0]
     compute_sum, small_chunk = model.compute_sum, simulated.pool.context.chunks[5]
@@ -187,7 +187,7 @@ def test_an_inconclusive_sample_leads_to_an_audit_on_the_hosts_cpu_type(
     for _ in range(12):
         simulated.run_step()
     assert simulated.counters["verification"]
-    assert simulated.get_excluded_hosts() == [suspect.name] * is_found
+    assert simulated.get_excluded_hosts() == [suspect.name]
 
 
 def write_processor(directory, models, cache_sizes):

@@ -152,6 +152,13 @@ def test_a_shards_targets_explain_its_norm(long_factor, is_outlier):
     assert median_norm == pytest.approx(1) and (norm > 16) == is_outlier
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its targets could explain that norm")
+def test_a_long_answer_that_is_miscomputed_sixfold_is_an_outlier():
+    """Its healthy norm is 5 times the median shard's, so the wrong one is 30 times that."""
+    factors, target_counts = [1] * 29 + [5, 5, 30], [4] * 29 + [100] * 3
+    assert build_term(factors, math.hypot(*factors), target_counts)[0] > 16
+
+
 def test_the_long_answers_of_other_shards_do_not_hide_a_wrong_short_one():
     factors, target_counts = [17] + [1] * 28 + [5] * 3, [4] * 29 + [100] * 3
     assert build_term(factors, math.hypot(*factors), target_counts)[0] > 16

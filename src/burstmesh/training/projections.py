@@ -36,14 +36,12 @@ def project_packed(packed: Buffer, size: int) -> bytes:
     return bytes(((bits + 0x8000) >> 16).astype("<u2").tobytes())
 
 
-def are_projections_close(first: bytes, second: bytes, min_tolerance: float = 0.0) -> bool:
+def are_projections_close(first: bytes, second: bytes) -> bool:
     """Return whether rounding can explain the difference between two results of `project_packed`.
 
-    Each argument can also be the concatenated results for several chunks. `min_tolerance` is
-    relative to the longer vector.
+    Each argument can also be the concatenated results for several chunks.
     """
     bits = np.array([np.frombuffer(item, "<u2") for item in (first, second)], np.uint32) << 16
     vectors = bits.view(np.float32).astype(np.float64)
-    relative_tolerance = max(_RELATIVE_TOLERANCE, min_tolerance)
-    tolerance = relative_tolerance * np.linalg.norm(vectors, axis=1).max() + _ABSOLUTE_TOLERANCE
+    tolerance = _RELATIVE_TOLERANCE * np.linalg.norm(vectors, axis=1).max() + _ABSOLUTE_TOLERANCE
     return bool(np.linalg.norm(vectors[0] - vectors[1]) <= tolerance)

@@ -16,13 +16,6 @@ from burstmesh.transfer.messages import AttemptInput
 _NEGLIGIBLE_NORM_RATIO = 2.0**-12
 """Relative to a task's largest chunk. A chunk whose true gradient is 0 holds only PyTorch's
 rounding noise, in which CPU types differ completely."""
-_MIXED_ERROR_RATIO = 2.0**-4
-"""Likewise. In mixed precision, a small chunk is a difference of large bf16 values, so its distance
-between CPU types does not shrink with its norm. The largest measured one was 2^-6."""
-_MAX_MIXED_TOLERANCE = 0.9
-"""A chunk of zeros has the relative distance 1, and a negated one 2."""
-_MIXED_NEGLIGIBLE_NORM_RATIO = 2.0**-9
-"""In smaller chunks, healthy hosts have had distances of up to 1.4."""
 _IRREPRODUCIBLE_COUNT = 3
 """See `Audit.is_reproducible`. Two differing results could be a faulty and a healthy one."""
 
@@ -70,7 +63,6 @@ class Audit:
     attempt_input: AttemptInput
     is_exact: bool
     """Whether healthy hosts compute equal bits. Otherwise only those of one CPU type do."""
-    is_mixed_precision: bool = False
     is_reproducible: bool = True
     """False once several results of one CPU type all differ, so that only the tolerance counts."""
     terms: TaskTerms = field(default_factory=TaskTerms)
@@ -130,14 +122,6 @@ class Audit:
         own = [result for result in self.list_complete() if not result.worker]
         is_settled = any(self._do_results_agree(*pair) for pair in itertools.combinations(own, 2))
         return is_settled and self.original.is_complete and not self.find_verdict()
-
-    @property
-    def is_inconclusive(self) -> bool:
-        """Whether the results agree only within the tolerance of mixed precision."""
-        return self.is_mixed_precision and all(
-            self._list_differences(self.original, result, allows_mixed_error=False)
-            for result in self.list_complete()
-        )
 
     def tests_all_stages(self, result: Result, chunk_count: int) -> bool:
         """Return whether `result` would show a fault in any stage.
@@ -247,14 +231,9 @@ class Audit:
         return not self._list_differences(first, second)
 
     def _list_differences(
-        self,
-        first: Result,
-        second: Result,
-        gradient_indices: Iterable[int] | None = None,
-        allows_mixed_error: bool = True,
+        self, first: Result, second: Result, gradient_indices: Iterable[int] | None = None
     ) -> list[int]:
         """Return the chunks, by default of all that both have, which rounding does not explain."""
-        allows_mixed_error &= self.is_mixed_precision
         get_largest_norm = cache(partial(_get_largest_norm, first, second))
 
         def is_rounding(index: int, a: Term, b: Term) -> bool:
@@ -264,13 +243,7 @@ class Audit:
                 return True
             if not index:  # The losses' norm has another unit.
                 return False
-            norm, largest_norm = max(a.norm, b.norm), get_largest_norm()
-            if not allows_mixed_error:
-                return norm <= _NEGLIGIBLE_NORM_RATIO * largest_norm
-            if norm <= _MIXED_NEGLIGIBLE_NORM_RATIO * largest_norm:
-                return True
-            tolerance = min(_MIXED_ERROR_RATIO * largest_norm / norm, _MAX_MIXED_TOLERANCE)
-            return are_projections_close(a.projections, b.projections, tolerance)
+            return max(a.norm, b.norm) <= _NEGLIGIBLE_NORM_RATIO * get_largest_norm()
 
         return [
             index

@@ -366,7 +366,6 @@ class Auditor:
             is_exact = context.run.model.engine == "native"
             fields = (self._step.step_id, self._step.generation, attempt_input, is_exact)
             audit = audits[indices] = Audit(assignment, indices, *fields)
-            audit.is_mixed_precision = attempt_input.settings.precision == "mixed"
         for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
             audit.workers[worker] = None
             for role_id, result in list(audit.repetitions.items()):
@@ -620,9 +619,6 @@ class Auditor:
             norms = [get_norm(audit) for get_norm in _WHOLE_NORM_GETTERS]
             steps = audit.step_id.step, context.step_id.step
             self._shared.norms.add_sample(context.run, *steps, norms)
-        # The machine then becomes overdue, and is audited on its own CPU type if possible.
-        if audit is self._shared.sample and not _is_recurring(audit) and audit.is_inconclusive:
-            return
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
