@@ -5,7 +5,7 @@ import pytest
 from burstmesh.config.members import load_fork_id
 from burstmesh.directory.fork import fork_run
 from burstmesh.storage.files import DiskDirectory
-from burstmesh.storage.identity import FORMAT_VERSION, read_format_version
+from burstmesh.storage.identity import MAX_RAISED_FORMAT_VERSION, read_format_version
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers, wait_until
 from tests.support.running_peers import wait_for_status
@@ -44,4 +44,4 @@ def test_format_is_raised_only_after_reaching_a_majority(tmp_path):
         wait_for_status(first, lambda status: status.waiting_for.startswith("no majority"))
     assert read_format_version(data_directory) == 3
     with run_peers([], until_step=9, other_peers=[first, second]):
-        wait_until(lambda: read_format_version(data_directory) == FORMAT_VERSION)
+        wait_until(lambda: read_format_version(data_directory) == MAX_RAISED_FORMAT_VERSION)

@@ -10,6 +10,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import verify_directory
+from burstmesh.storage import identity
 from burstmesh.storage.files import DiskDirectory, create_directory
 from burstmesh.storage.fork import write_fork_data
 from burstmesh.storage.log import RecordLog
@@ -28,8 +29,8 @@ def trained(tmp_path_factory):
     run = create_run(root, **SETTINGS)
     amendments = [{"from_step": 5, "batch": {"sequences": 2}}]
     run_reference(create_run(root, amendments=amendments, **SETTINGS), root / "amended", 1)
-    run_reference(run, root / "complete", 1)
     run_reference(run, root / "short", 1, 20)
+    run_reference(run, shutil.copytree(root / "short", root / "complete"), 1)
     return run, root
 
 
@@ -59,11 +60,15 @@ def test_later_snapshot_of_a_forks_parent_is_not_logged(trained, tmp_path, membe
 
 
 @pytest.mark.parametrize("step", [16, 63])
-def test_later_snapshot_without_a_fork_id_is_foreign_in_a_fork(trained, tmp_path, step):
+def test_later_snapshot_without_a_fork_id_is_foreign_in_a_fork(
+    trained, tmp_path, monkeypatch, step
+):
     """Earlier releases wrote none. The parent's step 64 also continues a fork's step 63."""
     run, root = trained
-    run_reference(run, tmp_path / "parent", 1, step)
-    write_fork(StoredRun(tmp_path / "parent"), tmp_path, step)
+    with monkeypatch.context() as patch:  # Format 5 would refuse it in the parent too.
+        patch.setattr(identity, "FORMAT_VERSION", 4)
+        run_reference(run, tmp_path / "parent", 1, step)
+        write_fork(StoredRun(tmp_path / "parent"), tmp_path, step)
     entry = replace(StoredRun(root / "complete").store.snapshots.read_log_entry(64), fork_id=None)
     assert StoredRun(tmp_path).store.is_foreign_entry(entry)
     assert not StoredRun(tmp_path / "parent").store.is_foreign_entry(entry)
@@ -148,3 +153,14 @@ def test_later_foreign_snapshot_is_no_evidence_of_committed_steps(trained, tmp_p
     shutil.copy(trained[1] / "complete/data/snapshot-64", directory / "data")
     with pytest.raises(InputError, match="step 63 was committed, but log ends at step 20"):
         check_log(directory)
+
+
+def test_snapshot_that_differs_only_after_the_end_of_the_log_is_not_logged(tmp_path):
+    run = create_run(tmp_path, **SETTINGS)
+    amendments = [{"from_step": 25, "batch": {"sequences": 2}}]
+    run_reference(run, tmp_path / "original", 1, 20)
+    run_reference(
+        create_run(tmp_path, amendments=amendments, **SETTINGS), tmp_path / "other", 1, 33
+    )
+    shutil.copy(tmp_path / "other/data/snapshot-32", tmp_path / "original/data")
+    assert start_peer(run, tmp_path / "original", 1).restored.head.step == 20

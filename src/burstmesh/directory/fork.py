@@ -217,7 +217,10 @@ def fork_run(
             data = create_directory(directory / DATA_DIRECTORY_NAME)
             try:
                 if record:
-                    write_fork_data(data, stored.layout, identity, stored.store.log, record, state)
+                    log, is_reference = stored.store.log, not is_peer_directory(source)
+                    write_fork_data(
+                        data, stored.layout, identity, log, record, state, is_reference=is_reference
+                    )
                 else:  # Its peer may lack the base model, which this has the hash of.
                     claim_directory(data, identity)
             except WriteError as error:

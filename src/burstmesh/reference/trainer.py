@@ -27,7 +27,7 @@ from burstmesh.memory import check_spill_files
 from burstmesh.model.factory_probe import check_factory_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.storage.files import WriteError, create_directory
-from burstmesh.storage.identity import IDENTITY_NAME
+from burstmesh.storage.fork_tag import IDENTITY_NAME
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.log_entries import LogEntry, get_record_hash
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, find_data, summarize_step

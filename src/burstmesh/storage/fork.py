@@ -39,12 +39,14 @@ def write_fork_data(
     parent_log: RecordLog,
     record: StepRecord,
     state: TrainingState | None,
+    *,
+    is_reference: bool = False,
 ) -> None:
     """Fill the empty `directory` up to `record`. It receives no vote and no later record.
 
     Without `state` it is left as in a download, so its peer fetches the state before it votes.
     """
-    claim_directory(directory, identity)
+    claim_directory(directory, identity, is_reference=is_reference)
     store = Store(directory, identity.run, layout, identity.fingerprint, fork_id=identity.fork_id)
     parent_entries = filter(None, map(parent_log.read_entry, range(1, record.step)))
     entries = [replace(entry, stored_data=StoredData.NOTHING) for entry in parent_entries]

@@ -1,5 +1,7 @@
 """The file that names a data directory's run and its format version."""
 
+import secrets
+
 import msgspec
 from msgspec.structs import replace
 
@@ -7,20 +9,26 @@ from burstmesh.config.fingerprint import describe_differences
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
-from burstmesh.storage.frames import Frame, read_frame, write_frame
-from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME
+from burstmesh.storage.fork_tag import (
+    IDENTITY_NAME,
+    IDENTITY_NAMES,
+    IdentityFile,
+    read_identity_file,
+)
+from burstmesh.storage.frames import read_frame, write_frame
+from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME, UNREADABLE_PREFIX
 from burstmesh.storage.log_entries import scan_entries
-from burstmesh.storage.votes import VoteFile
+from burstmesh.storage.snapshots import COMPLETE_PREFIXES
+from burstmesh.storage.votes import VOTE_FILE_NAMES, VoteFile
 from burstmesh.training.record import hash_bytes
 
-FORMAT_VERSION = 4
-"""The version of every file in a data directory. Each version includes the earlier ones."""
+FORMAT_VERSION = 5
+"""The version of every file in a new data directory."""
+MAX_RAISED_FORMAT_VERSION = 4
+"""Includes the earlier versions. The next one needs a fork tag, which their files lack."""
 MIN_WRITTEN_FORMAT_VERSION = 3
 """That of the files that a peer writes before it has reached a majority."""
-
-IDENTITY_NAME = "identity"
-IDENTITY_NAMES = (IDENTITY_NAME, "identity-copy")
-"""No other file, and no other member, can replace all that a corrupt identity has held."""
+_TAGGED_PREFIXES = (FILE_NAME, UNREADABLE_PREFIX, *VOTE_FILE_NAMES, *COMPLETE_PREFIXES)
 
 
 class RunIdentity(msgspec.Struct, frozen=True):
@@ -43,18 +51,13 @@ class RunIdentity(msgspec.Struct, frozen=True):
         return hash_bytes(msgspec.json.encode(self.fields, order="sorted"))
 
 
-class _IdentityFile(msgspec.Struct):
-    format_version: int
-    identity: msgspec.Raw
-
-
 def read_format_version(directory: Directory) -> int | None:
-    stored = _read_identity_file(directory)
+    stored = read_identity_file(directory)
     return stored.format_version if stored else None
 
 
 def read_identity(directory: Directory) -> RunIdentity | None:
-    if not (stored := _read_identity_file(directory)):
+    if not (stored := read_identity_file(directory)):
         return None
     if stored.format_version > FORMAT_VERSION:
         raise InputError(
@@ -75,7 +78,10 @@ def read_log_fingerprint(directory: Directory) -> bytes | None:
 
 
 def claim_directory(
-    directory: Directory, identity: RunIdentity, keeps_format: bool = False
+    directory: Directory,
+    identity: RunIdentity,
+    keeps_format: bool = False,
+    is_reference: bool = False,
 ) -> None:
     """Record `identity` in `directory`. Raise InputError if it holds another run's data.
 
@@ -98,17 +104,19 @@ def claim_directory(
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"
         )
-    version, stored_version = FORMAT_VERSION, read_format_version(directory)
-    if keeps_format and stored_version:
-        version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION)
+    version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
     encoded = msgspec.Raw(msgspec.json.encode(identity))
-    if stored and (stored_file := _read_identity_file(directory)):
+    if stored and (stored_file := read_identity_file(directory)):
+        stored_version, reference_id = stored_file.format_version, stored_file.reference_id
+        version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION if keeps_format else version)
         is_same_run = (stored.fields, stored.fork_id) == (identity.fields, identity.fork_id)
         # An earlier format lacks keys of the present run config, and its release refuses those.
-        is_kept = is_same_run and version < FORMAT_VERSION
+        is_kept = is_same_run and version < MAX_RAISED_FORMAT_VERSION
         if is_kept or (stored == identity and stored_version == version):
             encoded = stored_file.identity
-    payload = msgspec.json.encode(_IdentityFile(version, encoded))
+    elif not any(name.startswith(_TAGGED_PREFIXES) for name in directory.list_files()):
+        version, reference_id = FORMAT_VERSION, secrets.token_hex(8) if is_reference else ""
+    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id))
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:
             temporary_name = f"partial-{name}"
@@ -123,12 +131,3 @@ def list_corrupt_identity_files(directory: Directory) -> list[str]:
     """A directory that an earlier release has written has no copy."""
     names = [IDENTITY_NAME, *(set(IDENTITY_NAMES[1:]) & set(directory.list_files()))]
     return [name for name in names if not read_frame(directory, name)]
-
-
-def _read_identity_frame(directory: Directory) -> Frame | None:
-    return next(filter(None, (read_frame(directory, name) for name in IDENTITY_NAMES)), None)
-
-
-def _read_identity_file(directory: Directory) -> _IdentityFile | None:
-    frame = _read_identity_frame(directory)
-    return msgspec.json.decode(frame.payload, type=_IdentityFile) if frame else None

@@ -19,6 +19,7 @@ from burstmesh.config.members import Member
 from burstmesh.config.run import Amendments
 from burstmesh.errors import check_invariant
 from burstmesh.storage.files import Directory, DiskFullError, list_numbered_files, rewrite_file
+from burstmesh.storage.fork_tag import ForkTag
 from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.storage.log_entries import (
     MAX_ENTRY_BYTES,
@@ -55,7 +56,11 @@ class RecordLog:
     """One thread writes. Others may read, and see an entry only once it is durable."""
 
     def __init__(self, directory: Directory, fingerprint: bytes, founding_step: int = 0) -> None:
-        """The members that records up to `founding_step` name are those of a parent run."""
+        """The members that records up to `founding_step` name are those of a parent run.
+
+        Raise InputError if a file of the log belongs to another fork.
+        """
+        self.fork_tag = ForkTag(directory)
         self.founding_step = founding_step
         self._directory = directory
         self._fingerprint = fingerprint
@@ -306,6 +311,7 @@ class RecordLog:
         for name in _NAMES:
             on_read_error = partial(self._unreadable_names.add, name)
             for scanned in scan_entries(self._directory, name, 0, on_read_error):
+                self.fork_tag.check_tag(name, scanned.entry.fork_id)
                 record = scanned.entry.record
                 if record.step != self.head.step + 1 or self.head.is_parent_of(record):
                     self._index_entry(name, scanned)
@@ -318,6 +324,7 @@ class RecordLog:
 
     def _merge_copy(self) -> None:
         for entry, offset, end in scan_entries(self._directory, COPY_NAME):
+            self.fork_tag.check_tag(COPY_NAME, entry.fork_id)
             step = entry.record.step
             if step == self.head.step + 1 and not self.head.is_parent_of(entry.record):
                 return
@@ -379,11 +386,11 @@ class RecordLog:
             raise
 
     def _append_to_file(self, name: str, entries: Iterable[LogEntry]) -> list[ScannedEntry]:
-        offset, written = self._end_offsets[name], []
+        offset, written, tag = self._end_offsets[name], [], self.fork_tag.get_written_tag()
         if name in self._failed_names:
             self._directory.truncate(name, offset)
         self._failed_names.add(name)
-        for entry in entries:
+        for entry in (replace(entry, fork_id=tag) for entry in entries):
             end = write_frame(self._directory, name, offset, msgspec.msgpack.encode(entry))
             written.append(ScannedEntry(entry, offset, end))
             offset = end

@@ -34,6 +34,8 @@ class LogEntry(msgspec.Struct, frozen=True, array_like=True):
     committed_at: float
     """The Unix time at which this directory first logged the record."""
     stored_data: StoredData = StoredData.GRADIENT
+    fork_id: str | None = None
+    """The fork tag of the directory that wrote the entry. Earlier releases stored none."""
 
 
 class ScannedEntry(NamedTuple):

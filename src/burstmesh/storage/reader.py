@@ -16,10 +16,10 @@ from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskDirectory, list_numbered_files
+from burstmesh.storage.fork_tag import IDENTITY_NAME
 from burstmesh.storage.frames import has_corrupt_frame
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.identity import (
-    IDENTITY_NAME,
     RunIdentity,
     read_format_version,
     read_identity,
@@ -158,7 +158,8 @@ def _find_log_truncation(
 
 
 def open_log_view(path: Path) -> DirectoryView:
-    return DirectoryView(path / DATA_DIRECTORY_NAME, lambda name: name.startswith(LOG_FILE_NAME))
+    prefixes = LOG_FILE_NAME, IDENTITY_NAME
+    return DirectoryView(path / DATA_DIRECTORY_NAME, lambda name: name.startswith(prefixes))
 
 
 def _read_log_head(path: Path) -> int:

@@ -24,7 +24,7 @@ from burstmesh.storage.log import (
     finish_replacements,
     rewrite_last_append,
 )
-from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
+from burstmesh.storage.log_entries import StoredData, get_record_hash, scan_entries
 from burstmesh.storage.lone_member import LostStepError, find_voted_entry, has_other_members
 from burstmesh.storage.snapshots import CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
@@ -67,7 +67,12 @@ def recover_store(
         )
 
     try:
-        claim_directory(directory, identity, keeps_format=(member_count or 1) > 1)
+        claim_directory(
+            directory,
+            identity,
+            keeps_format=(member_count or 1) > 1,
+            is_reference=member_count is None,
+        )
         finish_replacements(directory)
         rewrite_last_append(directory)
         for name in VOTE_FILE_NAMES:
@@ -197,6 +202,7 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
     for name in names:
         later_entries, parent_hash = [], log.head.record_hash
         for entry, _, _ in scan_entries(directory, name):
+            log.fork_tag.check_tag(name, entry.fork_id)
             if entry.record.parent_hash == parent_hash:
                 later_entries.append(entry)
                 parent_hash = get_record_hash(entry.record)
@@ -224,7 +230,7 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
     if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [
-        LogEntry(entry.record, entry.committed_at, entry.stored_data)
+        entry
         for entry in map(snapshots.read_log_entry, unlogged_steps)
         if entry and not store.is_foreign_entry(entry)
     ]

@@ -20,6 +20,7 @@ from typing import Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InvariantError
@@ -33,6 +34,7 @@ from burstmesh.storage.files import (
     list_numbered_files,
     rewrite_file,
 )
+from burstmesh.storage.fork_tag import ForkTag
 from burstmesh.storage.frames import HEADER, Frame, read_frame, read_frame_or_raise, write_frame
 from burstmesh.storage.log_entries import LogEntry, is_abbreviated
 from burstmesh.storage.reads import ReadError
@@ -72,13 +74,6 @@ class SnapshotHeader(msgspec.Struct, frozen=True, array_like=True):
         return get_checksum(self.step, self.clip_factor, self.chunk_hashes)
 
 
-class SnapshotEntry(LogEntry, frozen=True, array_like=True):
-    """A snapshot's copy of its log entry."""
-
-    fork_id: str | None = None
-    """That of the directory that wrote the copy. Earlier releases stored none."""
-
-
 def compute_header(state: TrainingState) -> SnapshotHeader:
     functions = [state.hash_chunk, *(version.hash_chunk for version in state.versions)]
     chunk_hashes = chain.from_iterable(map_chunks(function, state.layout) for function in functions)
@@ -105,6 +100,7 @@ class SnapshotFiles:
         fork_id: str = "",
     ) -> None:
         self._fork_id = fork_id
+        self._fork_tag = ForkTag(directory)
         self._directory = directory
         self._layout = layout
         self._read_log_entry = read_log_entry
@@ -132,13 +128,13 @@ class SnapshotFiles:
                 return msgspec.msgpack.decode(frame.payload, type=SnapshotHeader)
         return None
 
-    def read_log_entry(self, step: int) -> SnapshotEntry | None:
+    def read_log_entry(self, step: int) -> LogEntry | None:
         """Return the file's copy of its log entry, which earlier releases often omitted."""
         for name in (f"{prefix}{step}" for prefix in COMPLETE_PREFIXES):
             frame = read_frame(self._directory, name, self._header_offset)
             if frame and (entry := read_frame(self._directory, name, self._find_entry(frame))):
                 with contextlib.suppress(msgspec.DecodeError):
-                    return msgspec.msgpack.decode(entry.payload, type=SnapshotEntry)
+                    return msgspec.msgpack.decode(entry.payload, type=LogEntry)
         return None
 
     def has_corrupt_log_entry(self, step: int) -> bool:
@@ -355,8 +351,7 @@ class SnapshotFiles:
         return self._header_offset + HEADER.size + len(msgspec.msgpack.encode(header))
 
     def _encode_entry(self, entry: LogEntry) -> bytes:
-        fields = entry.record, entry.committed_at, entry.stored_data
-        return msgspec.msgpack.encode(SnapshotEntry(*fields, self._fork_id))
+        return msgspec.msgpack.encode(replace(entry, fork_id=self._fork_tag.get_written_tag()))
 
     def _write_frames(self, name: str, header: SnapshotHeader, entry: LogEntry | None) -> None:
         payload = msgspec.msgpack.encode(header)

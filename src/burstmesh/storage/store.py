@@ -13,13 +13,12 @@ from burstmesh.model.layout import Layout
 from burstmesh.storage.files import Directory, DiskFullError, WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.log_entries import get_record_hash
+from burstmesh.storage.log_entries import LogEntry, get_record_hash
 from burstmesh.storage.snapshots import (
     CHECKPOINT_PREFIX,
     MARKER_PREFIX,
     PERMANENT_PREFIX,
     PREFIX,
-    SnapshotEntry,
     SnapshotFiles,
     SnapshotHeader,
     compute_header,
@@ -114,14 +113,14 @@ class Store:
         entry = self.snapshots.read_log_entry(step)
         return entry.record if entry and not self.is_foreign_entry(entry) else None
 
-    def is_foreign_entry(self, entry: SnapshotEntry) -> bool:
+    def is_foreign_entry(self, entry: LogEntry) -> bool:
         """Return whether a snapshot's `entry` is of another history. Forks share a fingerprint."""
         record, log = entry.record, self.log
         if known := log.read_record(record.step):
             return get_record_hash(known) != get_record_hash(record)
         if successor := log.read_record(record.step + 1):
             return successor.parent_hash != get_record_hash(record)
-        if record.run_fingerprint != self.fingerprint or entry.fork_id not in (None, self._fork_id):
+        if record.run_fingerprint != self.fingerprint or log.fork_tag.is_foreign(entry.fork_id):
             return True
         if self._fork_id and entry.fork_id is None and record.step > log.head.step:
             return True  # An earlier release wrote it, perhaps for the parent.

@@ -6,10 +6,13 @@ import msgspec
 
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory, WriteError
+from burstmesh.storage.fork_tag import ForkTag, hash_tag
 from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.training.record import StepRecord, hash_bytes
 
 SEQUENCE = struct.Struct("<Q")
+_COUNT_BITS = 32
+"""The higher bits of a sequence hold the hash of the fork tag, which earlier releases preserve."""
 VOTE_DIGEST_FILE_NAME = "witness"
 VOTE_FILE_NAMES = ("vote-0", "vote-1")
 
@@ -42,9 +45,16 @@ class VoteFile:
     """
 
     def __init__(self, directory: Directory, digest_directory: Directory | None) -> None:
+        """Raise InputError if a vote belongs to another fork."""
         self._directory = directory
+        self._fork_tag = ForkTag(directory)
         self._digest_directory = digest_directory
-        frames = [frame for name in VOTE_FILE_NAMES if (frame := read_frame(directory, name))]
+        frames = []
+        for name in VOTE_FILE_NAMES:
+            if frame := read_frame(directory, name):
+                tag_hash = SEQUENCE.unpack_from(frame.payload)[0] >> _COUNT_BITS
+                self._fork_tag.check_tag_hash(name, tag_hash)
+                frames.append(frame)
         frame = max(frames, key=lambda frame: SEQUENCE.unpack_from(frame.payload), default=None)
         self._sequence: int = SEQUENCE.unpack_from(frame.payload)[0] if frame else 0
         self._digest = frame.digest if frame else bytes(32)
@@ -59,6 +69,9 @@ class VoteFile:
 
     def write(self, state: bytes) -> None:
         """Make `state` durable. Repeat the call after WriteError."""
+        first_sequence = hash_tag(self._fork_tag.get_written_tag()) << _COUNT_BITS
+        if self._sequence < first_sequence:  # The parity selects the file with the older state.
+            self._sequence = first_sequence + self._sequence % 2
         payload = SEQUENCE.pack(self._sequence + 1) + state
         digest = hash_bytes(payload)
         name = VOTE_FILE_NAMES[(self._sequence + 1) % 2]

@@ -1,0 +1,116 @@
+"""A log or a vote of another fork in `data/` is refused, and the refusal changes no file."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.reference.trainer import run_reference
+from burstmesh.storage import identity
+from burstmesh.storage.files import DiskDirectory, WriteError
+from burstmesh.storage.fork_tag import IDENTITY_NAMES, ForkTag
+from burstmesh.storage.reader import StoredRun, read_steps
+from burstmesh.storage.votes import VoteFile
+from tests.storage.test_foreign_snapshots import SETTINGS, start_peer, write_fork
+from tests.support.runs import create_run
+
+REFUSAL = "belongs to another fork or run"
+
+
+def write_vote(directory, step):
+    state = msgspec.msgpack.encode(VoteState(committed_step=step))
+    VoteFile(DiskDirectory(directory / "data"), None).write(state)
+    return state
+
+
+@pytest.fixture(scope="module")
+def parents(tmp_path_factory):
+    """Runs with 20 steps and a vote. An earlier release's has no tags."""
+    root = tmp_path_factory.mktemp("parents")
+    run = create_run(root, **SETTINGS)
+    run_reference(run, root / "tagged", 1, 20)
+    write_vote(root / "tagged", 20)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(identity, "FORMAT_VERSION", 4)
+        patch.setattr(ForkTag, "get_written_tag", lambda _: None)
+        run_reference(run, root / "untagged", 1, 20)
+        write_vote(root / "untagged", 20)
+    return run, root
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in (directory / "data").iterdir()}
+
+
+@pytest.mark.parametrize(
+    ("source_name", "name"), [("log", "log"), ("log", "log-copy"), ("vote-1", "vote-1")]
+)
+@pytest.mark.parametrize(
+    ("parent_name", "version"),
+    [
+        ("tagged", 5),
+        ("untagged", 5),
+        ("tagged", 4),
+        pytest.param(
+            "untagged",
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="earlier releases wrote no tag"
+            ),
+        ),
+    ],
+)
+def test_file_of_a_forks_parent_is_refused(
+    parents, tmp_path, monkeypatch, parent_name, version, source_name, name
+):
+    run, root = parents
+    parent = StoredRun(root / parent_name)
+    with monkeypatch.context() as patch:
+        patch.setattr(identity, "FORMAT_VERSION", version)
+        write_fork(parent, tmp_path, 16)
+    shutil.copy(root / parent_name / "data" / source_name, tmp_path / "data" / name)
+    files = read_files(tmp_path)
+    with pytest.raises(InputError, match=f"{name} {REFUSAL}"):
+        StoredRun(tmp_path)
+    if source_name == "log":
+        with pytest.raises(InputError, match=REFUSAL):
+            read_steps(tmp_path)
+    for member_count in (1, 3):
+        with pytest.raises(InputError, match=REFUSAL):
+            start_peer(run, tmp_path, member_count, "fork")
+    assert read_files(tmp_path) == files
+
+
+def test_earlier_releases_directory_keeps_its_format_and_its_previous_vote(parents, tmp_path):
+    run, root = parents
+    directory = shutil.copytree(root / "untagged", tmp_path / "copy")
+    run_reference(run, directory, 1, 22)
+    previous, state = read_files(directory)["vote-1"], write_vote(directory, 22)
+    assert read_files(directory)["vote-1"] == previous
+    data = DiskDirectory(directory / "data")
+    assert (VoteFile(data, None).stored_state, identity.read_format_version(data)) == (state, 4)
+    assert len(read_steps(directory)) == 22
+
+
+def test_reference_run_resumes_after_the_loss_of_its_identity(parents, tmp_path):
+    run, root = parents
+    directory = shutil.copytree(root / "tagged", tmp_path / "copy")
+    for name in (*IDENTITY_NAMES, "vote-1"):
+        (directory / "data" / name).unlink()
+    run_reference(run, directory, 1, 22)
+    assert len(read_steps(directory)) == 22
+
+
+def test_nothing_is_written_without_its_tag(parents, tmp_path):
+    directory = shutil.copytree(parents[1] / "tagged", tmp_path / "copy")
+    files = read_files(directory)
+    for name in IDENTITY_NAMES:
+        (directory / "data" / name).write_bytes(b"corrupt")
+    vote_file = VoteFile(DiskDirectory(directory / "data"), None)
+    with pytest.raises(WriteError, match="fork id"):
+        vote_file.write(b"state")
+    (directory / "data/identity").write_bytes(files["identity"])
+    vote_file.write(b"state")
+    assert VoteFile(DiskDirectory(directory / "data"), None).stored_state == b"state"
