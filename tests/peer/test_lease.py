@@ -1,7 +1,11 @@
 """A directory excludes a second host, also if `flock` does not reach that host."""
 
+import errno
 import os
 import threading
+from functools import partial
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +15,7 @@ from burstmesh.directory.startup import lock_directory, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.monitoring.status import fetch_status
+from burstmesh.storage.files import DiskFullError, WriteError, create_directory
 from tests.support.meshes import wait_until
 from tests.support.runs import create_run
 
@@ -100,3 +105,66 @@ def test_deleted_lease_is_lost_only_if_another_host_may_have_come_and_gone(
     monkeypatch.setattr(lease, "_get_time", lambda: lease.EXPIRY_S * (1.0 if is_expired else 0.9))
     assert held.renew() != is_expired
     assert len(list_leases(tmp_path)) == (not is_expired)
+
+
+def open_leased_data(directory):
+    (held := lease.Lease(directory)).acquire()
+    data = create_directory(directory / "data")
+    data.check_access = held.check
+    return data
+
+
+def test_hosts_without_lease_files_only_remove_and_then_at_most_one_writes(tmp_path, monkeypatch):
+    def open_on_host(host_name):
+        monkeypatch.setattr(lease, "_get_local_prefix", lambda _: f"lease-{host_name}-")
+        return open_leased_data(tmp_path)
+
+    create_directory(tmp_path / "data").write("checkpoint-1", 0, b"state")
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+        first, second = open_on_host("first"), open_on_host("second")
+        for data in (first, second):
+            with pytest.raises(DiskFullError):
+                data.write("vote-0", 0, b"vote")
+        first.remove("checkpoint-1")
+    assert first.list_files() == []
+    second.write("vote-0", 0, b"second")
+    monkeypatch.setattr(lease, "_get_local_prefix", lambda _: "lease-first-")
+    with pytest.raises(InputError, match="has taken over"):
+        first.write("vote-0", 0, b"first")
+    assert (tmp_path / "data/vote-0").read_bytes() == b"second"
+
+
+def test_host_without_a_lease_file_removes_nothing_beside_a_later_holder(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+    data = open_leased_data(tmp_path)
+    (tmp_path / FOREIGN_NAME).write_bytes(b"")
+    with pytest.raises(InputError, match="has taken over"):
+        data.remove("checkpoint-1")
+
+
+def test_holder_writes_nothing_while_its_renewals_fail(tmp_path, monkeypatch):
+    monkeypatch.setattr(lease, "_get_time", lambda: 0.0)
+    write_vote = partial(open_leased_data(tmp_path).write, "vote-0", 0, b"vote")
+    monkeypatch.setattr(lease, "_get_time", lambda: lease.VALIDITY_S)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "utime", Mock(side_effect=OSError(errno.EIO, "I/O error")))
+        with pytest.raises(WriteError, match="lease"):
+            write_vote()
+    assert not (tmp_path / "data/vote-0").exists()
+    write_vote()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file system has no fencing")
+def test_holder_that_is_paused_inside_a_write_changes_no_file_of_the_next(tmp_path, monkeypatch):
+    first, pwrite = open_leased_data(tmp_path), os.pwrite
+
+    def write_after_takeover(*arguments):
+        monkeypatch.setattr(os, "pwrite", pwrite)
+        monkeypatch.setattr(lease, "_get_local_prefix", lambda _: "lease-second-")
+        open_leased_data(tmp_path).write("vote-0", 0, b"second")
+        return pwrite(*arguments)
+
+    monkeypatch.setattr(os, "pwrite", write_after_takeover)
+    first.write("vote-0", 0, b"first")
+    assert (tmp_path / "data/vote-0").read_bytes() == b"second"

@@ -12,7 +12,6 @@ import msgspec
 import pytest
 
 from burstmesh.config.approvals import ApprovalSet
-from burstmesh.directory import lease
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger
 from burstmesh.errors import InputError
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
@@ -58,18 +57,6 @@ def test_lone_directory_whose_copy_has_grown_on_another_machine_is_refused(tmp_p
     directory = extract_histories(tmp_path)["backup"][0].directory
     with pytest.raises(InputError, match="second history"):
         OpenedPeer(directory, PeerOptions())
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_RAISED, reason="a lease counts without its file")
-def test_two_hosts_do_not_both_lease_a_directory_on_a_full_disk(tmp_path, monkeypatch):
-    def acquire_leases():
-        for host_name in ("first", "second"):
-            monkeypatch.setattr(lease, "_get_local_prefix", lambda _, n=host_name: f"lease-{n}-")
-            lease.Lease(tmp_path).acquire()
-
-    monkeypatch.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
-    with pytest.raises((InputError, OSError)):
-        acquire_leases()
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="a configuration file is read once")

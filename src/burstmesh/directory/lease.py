@@ -3,6 +3,9 @@
 A process creates an empty file and renews its modification time. A starting one watches the
 others' files: it refuses if one changes, and otherwise removes them. A holder that finds its file
 removed, as after a long pause, stops. No two hosts' clocks are compared.
+
+Other hosts cannot see a holder that fails to create or renew its file. It writes nothing meanwhile,
+but may remove files, which frees a full disk.
 """
 
 import contextlib
@@ -38,6 +41,7 @@ class Lease:
         self._path = directory / f"{_get_local_prefix(directory)}{uuid.uuid4().hex}"
         self._lock = threading.Lock()
         self._renewed_at = -math.inf
+        self._renewal_error: OSError | None = None
         self._has_file = self._is_acquired = self._is_lost = False
 
     def acquire(self) -> None:
@@ -52,33 +56,47 @@ class Lease:
         self._is_acquired = True
         self.check()
 
-    def check(self) -> None:
-        """Raise InputError if another host has taken over."""
-        if _get_time() - self._renewed_at >= VALIDITY_S:
+    def check(self, is_write: bool = False) -> None:
+        """Raise InputError if another host has taken over.
+
+        With `is_write`, also raise the OSError that has let the lease expire.
+        """
+        if is_expired := _get_time() - self._renewed_at >= VALIDITY_S:
             self.renew()
         if self._is_lost:
             raise InputError(f"a process on another host has taken over {self._directory}")
+        if is_write and is_expired and (error := self._renewal_error):
+            raise OSError(error.errno, f"{error.strerror}, for the lease {self._path}")
 
     def renew(self) -> bool:
         """Return whether the lease is still held. A full or read-only disk only delays it."""
-        with self._lock, contextlib.suppress(OSError):  # The next `check` tries again.
+        with self._lock:
             started_at = _get_time()
-            if self._has_file:
-                try:
-                    os.utime(self._path)
-                except FileNotFoundError:
-                    # Sooner than that, it was deleted by hand or by a host that is still waiting.
-                    self._is_lost |= _get_time() - self._renewed_at >= EXPIRY_S
-                    self._has_file = False
-            if not (self._has_file or self._is_lost):
-                self._path.touch(FILE_MODE)
-                self._is_lost = self._is_acquired and bool(_read_foreign_times(self._directory))
-                self._has_file = True
-            self._renewed_at = started_at
+            try:
+                self._renew_file()
+            except OSError as error:  # The next `check` tries again.
+                self._renewal_error = error
+            else:
+                self._renewal_error, self._renewed_at = None, started_at
         return not self._is_lost
 
     def release(self) -> None:
         _remove_file(self._path)
+
+    def _renew_file(self) -> None:
+        if self._has_file:
+            try:
+                os.utime(self._path)
+            except FileNotFoundError:
+                # Sooner than that, it was deleted by hand or by a host that is still waiting.
+                self._is_lost |= _get_time() - self._renewed_at >= EXPIRY_S
+                self._has_file = False
+        if not (self._has_file or self._is_lost):
+            try:
+                self._path.touch(FILE_MODE)
+            finally:
+                self._is_lost = self._is_acquired and bool(_read_foreign_times(self._directory))
+            self._has_file = True
 
     def _watch_others(self, times: dict[Path, int]) -> None:
         deadline = _get_time() + EXPIRY_S
@@ -125,10 +143,10 @@ def hold_lease(directory: Path) -> Iterator[None]:
         lease.check()
 
 
-def check_lease(directory: Path) -> None:
-    """Raise InputError if this process has held the lease of `directory`, and has lost it."""
+def check_lease(directory: Path, is_write: bool) -> None:
+    """Call `Lease.check`, if this process has acquired the lease of `directory`."""
     if lease := _held_leases.get(directory):
-        lease.check()
+        lease.check(is_write)
 
 
 def is_leased_elsewhere(directory: Path) -> bool:

@@ -76,8 +76,11 @@ class DiskDirectory:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.check_access: Callable[[], None] = lambda: None
-        """Raises InputError if this process may no longer change the directory."""
+        self.check_access: Callable[[bool], None] = lambda is_write: None
+        """Raises InputError if this process may no longer change the directory.
+
+        Unless the change is a removal, it may also raise OSError, which counts as a failed write.
+        """
         self._unsynced_descriptors: dict[str, int] = {}
         """Open from a file's first write to its sync, or the kernel may forget a write error."""
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
@@ -161,7 +164,7 @@ class DiskDirectory:
             if name not in self._durable_names:
                 os.fsync(self._descriptor)
                 self._durable_names.add(name)
-        self.check_access()  # The process may have been paused since the last check.
+            self.check_access(True)  # The process may have been paused since the last check.
 
     def rename(self, name: str, new_name: str) -> None:
         self._durable_names -= {name, new_name}
@@ -172,7 +175,10 @@ class DiskDirectory:
     def remove(self, name: str) -> None:
         self._durable_names.discard(name)
         _close_descriptor(self._unsynced_descriptors.pop(name, None))
-        with self._convert_write_errors(name), contextlib.suppress(FileNotFoundError):
+        with (
+            self._convert_write_errors(name, is_write=False),
+            contextlib.suppress(FileNotFoundError),
+        ):
             os.unlink(name, dir_fd=self._descriptor)
 
     @contextlib.contextmanager
@@ -192,9 +198,9 @@ class DiskDirectory:
             yield descriptor
 
     @contextlib.contextmanager
-    def _convert_write_errors(self, name: str) -> Iterator[None]:
-        self.check_access()
+    def _convert_write_errors(self, name: str, is_write: bool = True) -> Iterator[None]:
         try:
+            self.check_access(is_write)
             yield
         except OSError as error:
             message = f"cannot write {self.path / name}: {error.strerror}"
