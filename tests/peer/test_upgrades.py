@@ -115,6 +115,19 @@ def test_members_keep_a_withdrawal_from_a_restored_backup(tmp_path, is_running):
         wait_for_version(peers, "99.0")
 
 
+def test_lone_members_backup_does_not_revive_a_withdrawn_upgrade(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    stage_upgrade(peer, 1)
+    copy_directory(peer.directory, tmp_path / "backup")
+    run_cli("upgrade", peer.directory, "--withdraw")
+    copy_directory(tmp_path / "backup", peer.directory)
+    with run_peers([peer], until_step=2):
+        assert "counts toward no majority" in peer.read_output()
+        assert "Upgrades" not in list_pending(peer)
+        stage_upgrade(peer, 1)
+        wait_for_version([peer], "99.0")
+
+
 def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):
     first, second = peers = create_mesh(tmp_path, [1, 0]).peers
     for peer in peers:

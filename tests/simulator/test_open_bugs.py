@@ -27,22 +27,6 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file has the withdrawal")
-def test_withdrawn_upgrade_stays_withdrawn_after_every_member_is_restored():
-    simulation, peers = start_simulation(3)
-    simulation.upgrades.start_upgrade(peers[:1], 1)
-    backups = [(peer.upgrade_file, peer.approvals) for peer in peers]
-    peers[0].stage_upgrade(None)
-    simulation.world.run_until(lambda: False, 3)
-    for peer, backup in zip(peers, backups, strict=True):
-        peer.stop()
-        peer.upgrade_file, peer.approvals = backup
-    peers[1].stage_upgrade(peers[0].upgrade_file.staged)
-    for peer in peers:
-        peer.start()
-    assert not simulation.world.run_until(lambda: peers[0].version == "1", 30)
-
-
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
 def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
     simulation, peers = start_simulation(3, step_count=1000)

@@ -85,3 +85,31 @@ def test_restored_files_of_one_lab_do_not_repeat_a_reverted_upgrade():
     assert not simulation.world.run_until(lambda: restored.version == "1", 30)
     upgrades.finish_upgrade(20)
     assert simulation.world.counters["upgraded"] == 5
+
+
+def test_withdrawn_upgrade_stays_withdrawn_after_every_member_is_restored():
+    simulation, peers = start_simulation(3)
+    simulation.upgrades.start_upgrade(peers[:1], 1)
+    backups = [(peer.upgrade_file, peer.approvals) for peer in peers]
+    peers[0].stage_upgrade(None)
+    simulation.world.run_until(lambda: False, 3)
+    for peer, backup in zip(peers, backups, strict=True):
+        peer.stop()
+        peer.upgrade_file, peer.approvals = backup
+    peers[1].stage_upgrade(peers[0].upgrade_file.staged)
+    for peer in peers:
+        peer.start()
+    assert not simulation.world.run_until(lambda: peers[0].version == "1", 30)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_rebooted_lab_completes_a_majority_only_if_it_stages_again_but_follows_one(is_repeated):
+    simulation, (rebooted, second, third) = start_simulation(3)
+    simulation.upgrades.start_upgrade([rebooted], 1)
+    rebooted.stop(loses_power=True)
+    rebooted.start()
+    second.stage_upgrade(upgrade := rebooted.upgrade_file.staged)
+    assert not simulation.world.run_until(lambda: simulation.world.counters["upgraded"], 30)
+    assert list(second.upgrader.get_offers()) == [second.name]
+    (rebooted if is_repeated else third).stage_upgrade(upgrade)
+    assert simulation.world.run_until(lambda: rebooted.version == second.version == "1", 30)

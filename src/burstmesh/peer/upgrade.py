@@ -7,7 +7,9 @@ Once a majority has passed its step, each peer checks its program again, and is 
 ready peer refuses a withdrawal, and executes its program when a majority is ready too. A member
 that runs the new version counts as ready.
 
-A backup may have an upgrade that its lab has since withdrawn. The members' ledgers record that.
+A backup may have an upgrade that its lab has since withdrawn. The members' ledgers record that,
+but may be restored too. So an upgrade without its marker in /dev/shm is *suspended*: the peer does
+not offer it, and only follows a majority that already runs the new version.
 """
 
 import contextlib
@@ -96,10 +98,12 @@ class Upgrader:
         self._check: Future[str] | None = None
         self._checked_at = -math.inf
         self._check_error: str | None = None
-        self._is_due = self._is_ready = False
+        self._is_due = self._is_ready = self._is_suspended = False
         node.on_upgrade_report = self._handle_report
 
-    def stage_upgrade(self, upgrade: Upgrade | None, sequence: int) -> None:
+    def stage_upgrade(
+        self, upgrade: Upgrade | None, sequence: int, is_suspended: bool = False
+    ) -> None:
         """None withdraws the staged one. Raise InputError if the others may rely on that."""
         if self._is_ready and upgrade != self._staged:
             raise InputError(
@@ -108,6 +112,13 @@ class Upgrader:
             )
         self._staged, self._check, self._checked_at = upgrade, None, -math.inf
         self._sequence, self._check_error = sequence, None
+        self._is_suspended = is_suspended
+        if upgrade and is_suspended:
+            logger.warning(
+                "the staged upgrade to version %s counts toward no majority, since this machine "
+                "has rebooted or upgrades.toml is from a backup; run `burstmesh upgrade` again",
+                upgrade.new_version,
+            )
         if self._node.neighbors.received:
             self._node.neighbors.broadcast(self._create_report())
 
@@ -117,7 +128,11 @@ class Upgrader:
         self._reports = {key: entry for key, entry in self._reports.items() if entry[1] > now}
         if self._staged and not self._is_ready:
             self._check_withdrawal(self._staged)
-        is_executable = self._staged and self._advance_checks(self._staged, now)
+        if self._staged and self._is_suspended:
+            self._is_suspended = not self._has_majority(self._staged, ())
+        is_executable = (
+            self._staged and not self._is_suspended and self._advance_checks(self._staged, now)
+        )
         if self._staged or any(report.offer for report in self._list_reports()):
             self._node.neighbors.broadcast(self._create_report())
         return self._staged if is_executable else None
@@ -207,7 +222,7 @@ class Upgrader:
 
     def _create_report(self) -> UpgradeReport:
         node, offer = self._node, None
-        if staged := self._staged:
+        if (staged := self._staged) and not self._is_suspended:
             offer = UpgradeOffer(staged.step, staged.new_version, self._get_state(staged))
         return UpgradeReport(
             run_id=self._run_id,

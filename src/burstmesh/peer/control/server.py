@@ -31,6 +31,7 @@ from burstmesh.peer.control.requests import (
 )
 from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.core import PeerCore
+from burstmesh.peer.token_markers import is_latest_upgrade
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.version import get_version
 
@@ -49,7 +50,8 @@ class RunningStore(DecisionStore):
         self._node, self._pool, self._upgrader = core.node, core.pool, upgrader
         self._outstanding_sequence: int | None = None
         upgrades = load_upgrades(directory)
-        upgrader.stage_upgrade(upgrades.get_staged(get_version()), upgrades.sequence)
+        is_suspended = not is_latest_upgrade(directory, upgrades)
+        upgrader.stage_upgrade(upgrades.get_staged(get_version()), upgrades.sequence, is_suspended)
         self.add_approvals(load_all_approvals(directory))
 
     def write_file(self, path: Path, content: bytes) -> None:

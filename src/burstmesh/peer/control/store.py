@@ -11,6 +11,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, UpgradeFile
 from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
+from burstmesh.peer.token_markers import mark_staged_upgrade
 from burstmesh.peer.vote_digest import find_digest_directory
 
 
@@ -47,6 +48,7 @@ class DecisionStore:
 
     def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
         """`version` is the one that the lab has decided to run at present."""
+        mark_staged_upgrade(self.directory, upgrades)
         self.write_file(self.directory / UPGRADE_FILE_NAME, format_toml(upgrades).encode())
 
     def readmit_host(self, host_name: str | None) -> None:

@@ -26,6 +26,13 @@ class UpgradablePeer(SimulatedPeer):
     """All that its lab has ever staged."""
     on_upgrade: Callable[["UpgradablePeer", Upgrade], None]
     _upgrade_sequence = 0
+    _marked_sequence: int | None = None
+    """That of the staged upgrade's marker in /dev/shm."""
+
+    def stop(self, loses_power: bool = False) -> None:
+        super().stop(loses_power)
+        if loses_power:
+            self._marked_sequence = None
 
     def stage_upgrade(self, upgrade: Upgrade | None) -> None:
         """Run `burstmesh upgrade`, or for None, `upgrade --withdraw`."""
@@ -35,6 +42,7 @@ class UpgradablePeer(SimulatedPeer):
         if self.upgrade_file.staged or (self.upgrade_file.applied and not upgrade):
             self.add_approvals(self.upgrade_file.create_withdrawal(get_approver_id(self.member)))
         self.upgrade_file = UpgradeFile(staged=upgrade, sequence=self._upgrade_sequence)
+        self._marked_sequence = self._upgrade_sequence if upgrade else None
         if upgrade:
             self.staged_upgrades |= {upgrade}
 
@@ -49,7 +57,9 @@ class UpgradablePeer(SimulatedPeer):
         if self.node:
             upgrader = Upgrader(self.process, self.node, self.member, "run", self._start_check)
             upgrades = self.upgrade_file
-            upgrader.stage_upgrade(upgrades.get_staged(self.version), upgrades.sequence)
+            is_suspended = self._marked_sequence != upgrades.sequence
+            staged = upgrades.get_staged(self.version)
+            upgrader.stage_upgrade(staged, upgrades.sequence, is_suspended)
             self.upgrader, self.host.version = upgrader, self.version
             self.host.create_note = upgrader.create_note
             self.host.handle_note = upgrader.handle_note
@@ -69,6 +79,7 @@ class UpgradablePeer(SimulatedPeer):
                 return
             self.on_upgrade(self, upgrade)
             self.upgrade_file = self.upgrade_file.apply_upgrade(upgrade)
+            self._marked_sequence = None
             self.install_version(upgrade.new_version)
 
 
