@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval
+from burstmesh.config.approvals import AmendmentApproval, get_approver_id
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -85,3 +85,34 @@ def test_simulator_finds_the_bug(monkeypatch, plant_bug, fault_names):
     plant_bug(monkeypatch)
     scenarios = (create_scenario(seed, 3, fault_names) for seed in range(200))
     assert any((run_scenario(scenario).failure or "").startswith("P4") for scenario in scenarios)
+
+
+def test_recovered_peer_does_not_count_a_restored_member_in_its_ledgers_majority():
+    """The leader misses a withdrawal, whose only other holder stops, and which a restore undoes."""
+    simulation = start_simulation(3, steps=1000)
+    world, peers = simulation.world, list(simulation.peers.values())
+    (leader,) = [peer for peer in peers if peer.node.consensus.is_leader]
+    restored, holder = [peer for peer in peers if peer is not leader]
+    amendments = (Amendment(from_step=900, skip_batches=1),)
+    simulation.operators.approve_list([restored], amendments)
+    world.run_until(lambda: False, 3)
+    backup = restored.approvals
+    simulation.network.cuts["test"] = {
+        link for p in (restored, holder) for link in [(leader.name, p.name), (p.name, leader.name)]
+    }
+    approval = backup.amendments[get_approver_id(restored.member)]
+    simulation.operators._save_approval(restored, replace(approval, is_withdrawn=True))
+    assert world.run_until(lambda: holder.approvals == restored.approvals, 10)
+    holder.stop()
+    restored.stop(loses_power=True)
+    restored.approvals = backup
+    del simulation.network.cuts["test"]
+    simulation.operators.approve_list([leader], amendments)
+    restored.start()
+    world.run_until(lambda: False, 10)
+    assert leader.node.ledger.is_synchronized and not restored.node.is_ready
+    was_current = leader.node.ledger.is_current
+    holder.start()
+    simulation.require_step("at the end", len(simulation.checker.records) + 3, lambda: peers)
+    assert not simulation.checker.run.amendments
+    assert not was_current

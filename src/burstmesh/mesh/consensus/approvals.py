@@ -50,15 +50,13 @@ class ApprovalLedger:
 
     @property
     def is_current(self) -> bool:
-        """Like `is_synchronized`, but until this peer has recovered, only recovered others count.
+        """Like `is_synchronized`, but only recovered members count, this peer included.
 
         Recovery does not wait for this.
         """
-        return self.is_synchronized and (
-            self._consensus.state.is_recovered
-            or sum(heartbeat.is_ready for heartbeat in self._list_heartbeats())
-            >= get_majority(len(self._membership.names))
-        )
+        recovered_count = sum(heartbeat.is_ready for heartbeat in self._list_heartbeats())
+        recovered_count += self._consensus.state.is_recovered
+        return self.is_synchronized and recovered_count >= get_majority(len(self._membership.names))
 
     @property
     def is_synchronized(self) -> bool:
