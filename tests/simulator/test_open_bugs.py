@@ -5,14 +5,9 @@ from msgspec.structs import replace
 
 from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
-from burstmesh.mesh.consensus import decision
 from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
-from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
-from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from tests.simulator.test_disk_repair import open_store, train_mesh
-from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
 from tests.support.lab_model import Lab, ModelMesh
@@ -37,26 +32,6 @@ def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
     stopped.stop()
     running = [peer for peer in peers if peer is not stopped]
     simulation.require_step("after the stop", len(simulation.checker.records) + 2, lambda: running)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="each waits for another's record")
-def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(monkeypatch):
-    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
-    simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
-    backups = [peer.disk.copy_contents() for peer in peers]
-    wait_for_step(simulation, 12, peers)
-    records = list(simulation.checker.records)
-    for peer, backup in zip(peers, backups, strict=True):
-        peer.stop(loses_power=True)
-        simulation.checker.record_disk_damage(peer)
-        peer.disk.replace_contents(backup)
-        log = open_store(simulation, peer).log
-        later_records = map(abbreviate_record, records[log.head.step :])
-        log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT) for record in later_records])
-        peer.start()
-    monkeypatch.setattr(decision, "rebuild_record", lambda *_: None)
-    with pytest.raises(LostStepError, match="fork"):
-        wait_for_step(simulation, len(records), peers)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")

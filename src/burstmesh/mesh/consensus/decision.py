@@ -28,6 +28,8 @@ BACKLOG_FETCH_DELAY_S = 5.0
 
 A needless reply then takes the bandwidth with which the peer would catch up.
 """
+LOST_STEP_TIMEOUT_S = 60.0
+"""A mesh that cannot recompute a logged step exits after this long, if no member holds the step."""
 
 logger = logging.getLogger(__name__)
 
@@ -66,9 +68,11 @@ class StepDecision:
         self._disputed: StepRecord | None = None
         """This peer's first result for a gradient that it has evaluated again."""
         self._restore_count = 0
+        self._lost_since: float | None = None
+        """Since when every member has waited for the next step, whose recomputation differs."""
 
     def handle_commit(self) -> None:
-        self._restore_count = 0
+        self._restore_count, self._lost_since = 0, None
 
     def start_step(self) -> None:
         self.rejected_hash = self._disputed = None
@@ -178,7 +182,8 @@ class StepDecision:
     def _refuse_lone_recomputation(self) -> None:
         """Raise LostStepError unless another member may yet supply the next, committed step."""
         step = self._replica.step
-        if len(self._membership.pinned_members) == 1 and step <= self._log.head.step:
+        is_lone = len(self._membership.pinned_members) == 1
+        if step <= self._log.head.step and (is_lone or self._poll_lost_step()):
             cause = f"the record of step {step} is lost"
             if self._log.read_record(step):
                 cause = (
@@ -186,6 +191,22 @@ class StepDecision:
                     "with a faulty worker, or with PyTorch on another CPU type"
                 )
             raise LostStepError(cause, step - 1)
+
+    def _poll_lost_step(self) -> bool:
+        """Return whether all members have lacked the next logged step for LOST_STEP_TIMEOUT_S.
+
+        One may become unreachable in the second half of that time, since it may have exited.
+        """
+        steps, now = self._catch_up.member_steps, self._runtime.get_time()
+        lost_since = now if self._lost_since is None else self._lost_since
+        is_complete = all(member.name in steps for member in self._membership.pinned_members)
+        is_lost = (
+            len(set(steps.values())) == 1
+            and self._log.read_record(self._replica.step) is not None
+            and (is_complete or now - lost_since > LOST_STEP_TIMEOUT_S / 2)
+        )
+        self._lost_since = lost_since if is_lost else None
+        return is_lost and now - lost_since > LOST_STEP_TIMEOUT_S
 
     def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
         """Vote for `record`, or commit it, if this peer computed the same from its gradient."""

@@ -1,0 +1,52 @@
+"""A restored mesh exits only if no member can supply a logged step that it fails to recompute."""
+
+from burstmesh.mesh.consensus import decision
+from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
+from burstmesh.storage.lone_member import LostStepError
+from tests.simulator.test_disk_repair import open_store, train_mesh
+from tests.simulator.test_faulty_peers import wait_for_step
+
+
+def restore_peers(monkeypatch):
+    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
+    simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
+    backups = [peer.disk.copy_contents() for peer in peers]
+    wait_for_step(simulation, 12, peers)
+    records = list(simulation.checker.records)
+    for peer, backup in zip(peers, backups, strict=True):
+        peer.stop(loses_power=True)
+        simulation.checker.record_disk_damage(peer)
+        peer.disk.replace_contents(backup)
+        log = open_store(simulation, peer).log
+        later_records = map(abbreviate_record, records[log.head.step :])
+        log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT) for record in later_records])
+        peer.start()
+    rebuilt_steps = []
+    monkeypatch.setattr(decision, "rebuild_record", lambda r, *_: rebuilt_steps.append(r.step))
+    return simulation, peers, rebuilt_steps
+
+
+def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(monkeypatch):
+    simulation, peers, rebuilt_steps = restore_peers(monkeypatch)
+    errors = []
+
+    def stop_peer(peer, error):
+        errors.append(error)
+        peer.stop()
+
+    simulation.world.run_until(lambda: rebuilt_steps, 30)
+    for peer in peers:
+        peer.process.on_error = lambda error, peer=peer: stop_peer(peer, error)
+    assert simulation.world.run_until(lambda: len(errors) == 3, 2 * decision.LOST_STEP_TIMEOUT_S)
+    for error in errors:
+        assert isinstance(error, LostStepError)
+        assert f"fork PEER_DIR --step {rebuilt_steps[-1] - 1} " in str(error)
+
+
+def test_restored_members_wait_for_an_unreachable_one(monkeypatch):
+    simulation, peers, rebuilt_steps = restore_peers(monkeypatch)
+    assert simulation.world.run_until(lambda: rebuilt_steps, 30)
+    peers[2].stop()
+    rebuilt_steps.clear()
+    simulation.world.run_until(lambda: False, 3 * decision.LOST_STEP_TIMEOUT_S)
+    assert rebuilt_steps
