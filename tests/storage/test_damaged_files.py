@@ -108,10 +108,18 @@ def test_snapshot_that_an_earlier_release_has_pruned_is_not_missing(directory, s
     """That release leaves the marker of step 48, and writes none for step 64."""
     for path in (directory / "data/snapshot-48", *directory.glob("data/verified-64-*")):
         path.unlink()
+    for step in range(49, 65):
+        (directory / f"data/gradient-{step}").unlink()
     assert verify_directory(directory)[2] == []
     start_peer(1)
     assert verify_directory(directory)[2] == []
     assert list(directory.glob("data/verified-64-*"))
+
+
+def test_verify_reports_a_lost_snapshot_while_the_latest_has_no_marker(directory):
+    for path in (directory / "data/snapshot-48", *directory.glob("data/verified-64-*")):
+        path.unlink()
+    assert verify_directory(directory)[2] == [f"{directory}: the snapshot of step 48 is missing"]
 
 
 @pytest.mark.parametrize("step", [48, 64])

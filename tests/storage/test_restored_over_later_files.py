@@ -14,29 +14,22 @@ from burstmesh.storage.votes import VoteFile
 from tests.support.runs import create_run
 
 
-@pytest.mark.parametrize(("voted_step", "expected_step"), [(20, 20), (23, 20), (49, 48)])
+@pytest.mark.parametrize(
+    ("voted_step", "restored_pattern", "expected_step"),
+    [(20, "*", 20), (23, "*", 20), (48, "*", 20), (49, "*", 20), (49, "log", 48)],
+)
 def test_later_snapshot_is_logged_only_if_the_log_has_lost_steps(
-    tmp_path, voted_step, expected_step
+    tmp_path, voted_step, restored_pattern, expected_step
 ):
+    """A live backup's vote is ahead of its log. Restoring `log` alone removes its end."""
     run = create_run(tmp_path, steps=50, batch={"sequences": 1}, model={"layers": 1})
     run_reference(run, directory := tmp_path / "peer", 1, 20)
     shutil.copytree(directory, tmp_path / "backup")
     run_reference(run, directory, 1)
-    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    for path in tmp_path.glob(f"backup/data/{restored_pattern}"):
+        shutil.copy(path, directory / "data")
     vote = msgspec.msgpack.encode(VoteState(committed_step=voted_step))
     VoteFile(DiskDirectory(directory / "data"), None).write(vote)
     opened = open_run(run, get_layout(run), directory, member_count=3)
     assert opened.restored.head.step == opened.store.log.head.step == expected_step
     assert bool(opened.store.log.list_lost_steps()) == (expected_step > 20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a lost end of the log")
-def test_snapshot_between_a_live_backups_log_and_vote_loses_no_record(tmp_path):
-    run = create_run(tmp_path, steps=50, batch={"sequences": 1}, model={"layers": 1})
-    run_reference(run, directory := tmp_path / "peer", 1, 20)
-    shutil.copytree(directory, tmp_path / "backup")
-    run_reference(run, directory, 1)
-    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
-    vote = msgspec.msgpack.encode(VoteState(committed_step=48))
-    VoteFile(DiskDirectory(directory / "data"), None).write(vote)
-    assert not open_run(run, get_layout(run), directory, member_count=3).store.log.list_lost_steps()

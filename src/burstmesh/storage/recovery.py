@@ -222,10 +222,12 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
     if can_fetch and max(unlogged_steps, default=0) > log.head.step + 1:
         vote = read_stored_vote_state(directory)
-        # If one is beyond the vote too, a backup was restored beside those snapshots. Logging them
-        # would turn the steps before them into lost records, which perhaps no member has.
+        # If one is beyond the vote too, or the log's gradients are not pruned, a backup may have
+        # been restored beside those snapshots. Logging them would turn the steps before them into
+        # lost records, which perhaps no member has.
         known_step = max(vote.committed_step, log.head.step)
-        if vote.promised is not None and max(unlogged_steps) > known_step + 1:
+        is_beyond_vote = vote.promised is not None and max(unlogged_steps) > known_step + 1
+        if is_beyond_vote or any(step <= log.head.step for step in store.gradients.list_steps()):
             unlogged_steps = [step for step in unlogged_steps if step <= log.head.step + 1]
     if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))

@@ -36,6 +36,7 @@ from burstmesh.storage.files import (
 )
 from burstmesh.storage.fork_tag import ForkTag
 from burstmesh.storage.frames import HEADER, Frame, read_frame, read_frame_or_raise, write_frame
+from burstmesh.storage.gradients import PREFIX as GRADIENT_PREFIX
 from burstmesh.storage.log_entries import LogEntry, is_abbreviated
 from burstmesh.storage.reads import ReadError
 from burstmesh.training.record import hash_bytes
@@ -288,10 +289,13 @@ class SnapshotFiles:
     def list_stale_marker_steps(self) -> list[int]:
         """Return the marked steps that an earlier release, which knows no markers, may have pruned.
 
-        A later snapshot without a marker shows that it has run.
+        A later snapshot without a marker shows that it has run. Pruning leaves a checkpoint, or
+        else no gradient of the following step.
         """
         marked_steps = set(self.list_verified_markers().values())
         last_step = max(set(self.list_steps()) - marked_steps, default=0)
+        unpruned_steps = {s - 1 for s in list_numbered_files(self._directory, GRADIENT_PREFIX)}
+        marked_steps -= unpruned_steps.difference(self.list_all_steps())
         return sorted(step for step in marked_steps - set(self.list_steps()) if step < last_step)
 
     def remove_verified_markers(self, step: int) -> None:
