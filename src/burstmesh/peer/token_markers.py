@@ -2,8 +2,7 @@
 
 No backup includes them, so a restored invitations.toml revives no token and no key. An invitation
 without its marker is suspended until its operator resumes it. A further link names the lab's latest
-decision on the members, so that an `invite` can tell it from one in a backup. Another one names its
-staged upgrade in the same way.
+decision on the members, so that an `invite` can tell it from one in a backup.
 """
 
 import contextlib
@@ -16,7 +15,6 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.invitations import Invitation
-from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.peer.vote_digest import create_private_directory, get_user_directory
 
@@ -49,43 +47,25 @@ def replace_marker(peer_directory: Path, name: str, invitation: Invitation | Non
 
 
 def mark_latest_approval(peer_directory: Path, approval: MemberApproval) -> None:
-    _write_sequence_link(_get_approval_link(peer_directory), approval.sequence)
-
-
-def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
-    """Return False if the lab may have decided again after a backup of `approval`."""
-    return _has_sequence(_get_approval_link(peer_directory), approval.sequence)
-
-
-def mark_staged_upgrade(peer_directory: Path, upgrades: UpgradeFile) -> None:
-    sequence = upgrades.sequence if upgrades.staged else None
-    _write_sequence_link(_get_approval_link(peer_directory, "upgrade"), sequence)
-
-
-def is_latest_upgrade(peer_directory: Path, upgrades: UpgradeFile) -> bool:
-    """Return False if the lab may have withdrawn the staged upgrade after a backup of it."""
-    return _has_sequence(_get_approval_link(peer_directory, "upgrade"), upgrades.sequence)
-
-
-def _write_sequence_link(link: Path, sequence: int | None) -> None:
     """A missing link proves nothing, so a failure to create it is no error."""
+    link = _get_approval_link(peer_directory)
     with contextlib.suppress(OSError):
         create_private_directory(get_user_directory())
         link.parent.mkdir(exist_ok=True)
         link.unlink(missing_ok=True)
-        if sequence is not None:
-            link.symlink_to(str(sequence))
+        link.symlink_to(str(approval.sequence))
 
 
-def _has_sequence(link: Path, sequence: int) -> bool:
+def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
+    """Return False if the lab may have decided again after a backup of `approval`."""
     with contextlib.suppress(OSError):
         if get_user_directory().lstat().st_uid == os.getuid():
-            return os.readlink(link) == str(sequence)
+            return os.readlink(_get_approval_link(peer_directory)) == str(approval.sequence)
     return False
 
 
-def _get_approval_link(peer_directory: Path, subject: str = "") -> Path:
-    return get_user_directory() / "approvals" / _get_link_name(peer_directory, subject)
+def _get_approval_link(peer_directory: Path) -> Path:
+    return get_user_directory() / "approvals" / _get_link_name(peer_directory, "")
 
 
 def _get_link_name(peer_directory: Path, name: str) -> str:

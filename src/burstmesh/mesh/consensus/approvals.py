@@ -50,13 +50,16 @@ class ApprovalLedger:
 
     @property
     def is_current(self) -> bool:
-        """Like `is_synchronized`, but only recovered members count, this peer included.
+        """Like `is_synchronized`, but only recovered members count.
 
         Recovery does not wait for this.
         """
-        recovered_count = sum(heartbeat.is_ready for heartbeat in self._list_heartbeats())
-        recovered_count += self._consensus.state.is_recovered
-        return self.is_synchronized and recovered_count >= get_majority(len(self._membership.names))
+        member_count = len(self._membership.names)
+        needed_count = get_majority(member_count)
+        if self._consensus.state.is_recovered:  # With this peer, they intersect every majority.
+            needed_count = member_count - needed_count
+        ready_count = sum(heartbeat.is_ready for heartbeat in self._list_heartbeats())
+        return self.is_synchronized and ready_count >= needed_count
 
     @property
     def is_synchronized(self) -> bool:
