@@ -1,5 +1,6 @@
 """A peer executes its staged program only together with a majority that can execute theirs."""
 
+import os
 import time
 
 import pytest
@@ -7,6 +8,9 @@ import pytest
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
+from burstmesh.peer import token_markers
+from burstmesh.peer.control.client import submit_request
+from burstmesh.peer.control.requests import StageUpgrade, WithdrawUpgrade
 from burstmesh.peer.upgrade import ANNOUNCEMENT_S
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
@@ -126,6 +130,24 @@ def test_lone_members_backup_does_not_revive_a_withdrawn_upgrade(tmp_path):
         assert "Upgrades" not in list_pending(peer)
         stage_upgrade(peer, 1)
         wait_for_version([peer], "99.0")
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="changes the owner of a directory")
+def test_upgrade_that_root_stages_and_withdraws_has_the_marker_of_the_peers_user(
+    tmp_path, monkeypatch
+):
+    def is_marked_for_user(upgrades):
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "getuid", lambda: user_id)
+            return token_markers.is_latest_upgrade(peer.directory, upgrades)
+
+    (peer,), user_id = create_mesh(tmp_path, [1]).peers, 12345
+    os.chown(peer.directory, user_id, -1)
+    monkeypatch.setattr(token_markers, "get_user_directory", lambda uid: tmp_path / f"shm-{uid}")
+    submit_request(peer.directory, StageUpgrade(1, "99.0", "program"))
+    assert is_marked_for_user(backup := load_upgrades(peer.directory))
+    submit_request(peer.directory, WithdrawUpgrade(get_version(), is_reversion=False))
+    assert not is_marked_for_user(backup)
 
 
 def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):

@@ -2,12 +2,14 @@
 
 No backup includes them, so a restored invitations.toml revives no token and no key. An invitation
 without its marker is suspended until its operator resumes it. A further link names the lab's latest
-decision on the members, so that an `invite` can tell it from one in a backup.
+decision on the members, so that an `invite` can tell it from one in a backup. Another one names its
+staged upgrade in the same way.
 """
 
 import contextlib
 import hashlib
 import os
+import stat
 from pathlib import Path
 
 from burstmesh.config.approvals import MemberApproval
@@ -15,6 +17,7 @@ from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.invitations import Invitation
+from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.peer.vote_digest import create_private_directory, get_user_directory
 
@@ -62,6 +65,35 @@ def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
         if get_user_directory().lstat().st_uid == os.getuid():
             return os.readlink(_get_approval_link(peer_directory)) == str(approval.sequence)
     return False
+
+
+def mark_staged_upgrade(peer_directory: Path, upgrades: UpgradeFile) -> None:
+    """A missing link only suspends the upgrade, so a failure to create it is no error."""
+    with contextlib.suppress(OSError):
+        (link := _open_upgrade_link(peer_directory)).unlink(missing_ok=True)
+        if upgrades.staged:
+            link.symlink_to(str(upgrades.sequence))
+
+
+def is_latest_upgrade(peer_directory: Path, upgrades: UpgradeFile) -> bool:
+    """Return False if the lab may have withdrawn the staged upgrade after a backup of it."""
+    with contextlib.suppress(OSError):
+        if upgrades.staged:
+            return os.readlink(_open_upgrade_link(peer_directory)) == str(upgrades.sequence)
+    return False
+
+
+def _open_upgrade_link(peer_directory: Path) -> Path:
+    """Create the link's directory. Root uses that of the user who owns `peer_directory`."""
+    user_id = os.getuid() or peer_directory.stat().st_uid
+    directory = get_user_directory(user_id)
+    with contextlib.suppress(FileExistsError):
+        directory.mkdir(mode=0o700)
+        os.lchown(directory, user_id, -1)
+    status = directory.lstat()
+    if status.st_uid != user_id or not stat.S_ISDIR(status.st_mode):
+        raise PermissionError(f"{directory} is no directory of user id {user_id}")
+    return directory / _get_link_name(peer_directory, "upgrade")
 
 
 def _get_approval_link(peer_directory: Path) -> Path:

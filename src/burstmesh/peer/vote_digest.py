@@ -34,8 +34,8 @@ _COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
 logger = logging.getLogger(__name__)
 
 
-def get_user_directory() -> Path:
-    return Path(f"/dev/shm/burstmesh-{os.getuid()}")
+def get_user_directory(user_id: int | None = None) -> Path:
+    return Path(f"/dev/shm/burstmesh-{os.getuid() if user_id is None else user_id}")
 
 
 def create_private_directory(path: Path) -> None:
