@@ -9,4 +9,7 @@
 - **Cost:** the steps after the backup are fetched or trained again.
 - **Test:** `test_later_snapshot_is_logged_only_if_the_log_has_lost_steps`.
 - **Incomplete at first.** An independent tester (a model) used live backups, whose vote is ahead of their log. A snapshot beyond the vote now shows the restore.
-- **Open.** If the latest snapshot lies between a live backup's log and its vote, the mesh still stalls: `test_snapshot_between_a_live_backups_log_and_vote_loses_no_record`.
+- **Incomplete again,** if the latest snapshot lay between a live backup's log and its vote. A gradient of a logged step now shows the restore
+  too, since pruning behind the later snapshots had removed those. Never logging a later snapshot was tried: a member that had lost the end of
+  its log then gave up its checkpoints, which `test_record_of_a_checkpoint_is_logged_before_the_peer_resumes_from_it` refused. A member that
+  loses the end of its log before pruning now fetches those steps again.

@@ -12,3 +12,6 @@
   Labs that share one file now disagree if it has an address that only some of them have edited. No lab can tell that file from
   its own copy, so `fork` advises passing its founders.toml on.
 - **Tests.** `test_edited_address_stays_local_in_a_fork`.
+- **Open:** `test_labs_that_share_an_edited_address_agree` is expected to fail. Two further designs failed on paper. Always taking the committed
+  addresses splits labs whose logs end on different sides of a change of address. Ignoring the addresses of unchanged members when approvals are
+  compared commits one lab's list, whose addresses then replace the others' edits.

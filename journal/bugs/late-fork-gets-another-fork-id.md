@@ -17,3 +17,6 @@
   If it refuses too many running members to recover, as 4 of 9, it votes only once one of them has been removed.
   A fork with departed members that ce3ffbc wrote keeps its id, which [this version's differs from](forks-of-two-versions-get-different-ids.md).
 - **Tests:** `test_forks_before_and_after_a_removal_are_one_run`, `tests/simulator/test_fork_departures.py`.
+- **Open:** a late lab that refuses the keys of 4 of 9 members cannot recover, so `test_late_lab_votes_in_a_running_fork_after_its_parent_has_removed_four_members`
+  is expected to fail. On paper, admitting the keys that the running fork counts as present would end it, but would let a key that the parent
+  removed for a leak reach that lab.

@@ -5,7 +5,8 @@
 - **Cause:** no member had the complete record, and no leader proposes a logged step.
 - **Fix:** a recomputed record counts as the committed one if it has the abbreviated record's hash. `status` says that
   no member holds the step.
-- **Cost:** none. With the torch engine on another CPU type the hash differs, and the stall stays.
+- **Cost:** none. With the torch engine on another CPU type the hash differs.
 - **Test:** `test_restored_mesh_computes_steps_again_whose_records_are_abbreviated`.
-- **Still open:** the peers could exit and name `fork`, as a lone member does; that was not tried.
-  `test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork` is expected to fail.
+- **Later:** a peer whose recomputation differs exits and names `fork`, once all members have been reachable and at its step for 60 s.
+  After 30 s an unreachable one no longer resets that time, or the first exit would leave the others waiting. While a member is down
+  they wait, since it may hold the step. Tests: tests/simulator/test_unreproducible_steps.py. Two real CPU types were not tried.

@@ -12,3 +12,7 @@
 - **Cost:** after a reboot, pilots wait until the peer can vote, or reaches a majority of recovered others: with three members, for both others.
   Speed is not measured.
 - **Test:** `tests/mesh/test_ledger_majority.py`.
+- **Incomplete at first.** A model noticed that a recovered peer still counted restored members. In the simulator, a peer that had missed a
+  withdrawal called its ledger current beside the restored lab. No wrong step followed in ten timings, since a leader resigns without a
+  recovered majority, and the other users of `is_current` concern the peer's own lab. Now its recovered members must intersect every
+  majority. Test: `test_recovered_peer_does_not_count_a_restored_member_in_its_ledgers_majority`.

@@ -10,8 +10,12 @@
   between hosts.
 - **Cost:** a start takes 10 s longer after a power loss, and in a copy of a running or killed peer's directory on
   another file system. Without fencing in the file system, one write of a holder that was paused inside it can still
-  land. A holder that cannot create its file on a full disk is not seen until it can. Real NFS was not available for a
+  land. Real NFS was not available for a
   test.
 - **Test:** `tests/peer/test_lease.py`.
-- **Still open:** refusing mounts with local locks would end both cases, at the cost of their use by one host.
-  `test_two_hosts_do_not_both_lease_a_directory_on_a_full_disk` is expected to fail.
+- **Incomplete at first:** a holder that could not create or renew its file, as on a full disk, was invisible and wrote on. That
+  error now fails each write to `data/`, which a peer repeats. Removals still pass unless another host's file exists, so the start
+  frees a full disk, and then at most one host writes. Refusing the lease itself was rejected, since nothing would free that disk.
+  A start that has no room for an empty file, and nothing to remove, now waits.
+- **Still open:** the write of a holder that is paused inside it. The next holder would have to replace `data/` and every file that is written
+  in place with a copy, atomically across a crash; that was not built. `test_holder_that_is_paused_inside_a_write_changes_no_file_of_the_next` is expected to fail.

@@ -7,9 +7,8 @@
 - **Cause:** those readers trusted a file's name, which had only a step.
 - **Fix:** a marker's name has a hash of the state's checksum and the fork id. A start marks only snapshots that match their
   record. A foreign snapshot is no evidence of a commit, and `verify` names it.
-- **Remains:** the log's files and the votes have no fork id, and rely on the `identity` beside them. A copied `keep-K` only
+- **Remains:** a copied `keep-K` only
   keeps one more checkpoint. Gradients are used only by their hashes.
 - **Cost:** none.
 - **Tests:** tests/storage/test_foreign_snapshots.py.
-- **Still open:** a fork id in logs and votes needs a new data format, and was not tried.
-  `test_log_of_a_forks_parent_adds_no_steps_to_the_fork` is expected to fail.
+- **Later:** [the log and the votes](log-of-another-fork-counts-as-committed.md) got a tag too.

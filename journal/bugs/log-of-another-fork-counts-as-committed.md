@@ -1,0 +1,19 @@
+# Another fork's log or vote counted as committed (partly open)
+
+- **Found by** a model, by reading the code; tests then reproduced it.
+- **Symptom:** a parent's `log` in a fork's `data/` gave the fork the parent's later steps. A reference run logged a later
+  snapshot of another reference run, if the two differed only after the log's end.
+- **Cause:** forks share a fingerprint and their records, and only `identity` and snapshots had a fork id. Reference runs had none.
+- **Fix:** `storage/fork_tag.py`. Every log entry, vote and snapshot has the directory's tag, which for a reference run is random.
+  Every reader of a log or vote refuses another tag. A new directory has format 5, which also refuses a missing one.
+- **Rejected:**
+  - Raising existing directories to format 5. Their own backups have no tags, and 4aa466f6 could no longer open them.
+  - A flag in `identity` instead of a format. 4aa466f6 keeps that file, and would write entries without a tag beside it.
+  - A random tag for each member. A backup from before a loss of `data/` would be refused.
+  - A second frame in the vote file, which a power loss can tear off. The tag's hash is in the sequence number instead.
+- **Cost:** 1 to 18 bytes for each log entry, and a read of `identity` when a log or vote is opened; the time was not measured.
+  4aa466f6 refuses a directory that this version has created.
+- **Tests:** tests/storage/test_foreign_logs.py, and `test_snapshot_that_differs_only_after_the_end_of_the_log_is_not_logged`.
+- **Open:** a directory of format 4 accepts another fork's files that an earlier release wrote. Those hold nothing that
+  names their fork. Recording the last untagged step at an upgrade would catch the longer logs among them, but would end the return to
+  4aa466f6; that was not built. `fork` gives a run format 5. `test_file_of_a_forks_parent_is_refused[untagged-4-*]` is expected to fail.
