@@ -17,5 +17,7 @@
   error now fails each write to `data/`, which a peer repeats. Removals still pass unless another host's file exists, so the start
   frees a full disk, and then at most one host writes. Refusing the lease itself was rejected, since nothing would free that disk.
   A start that has no room for an empty file, and nothing to remove, now waits.
+- **Failed attempt:** failing every sync too kept a start on a tmpfs without free inodes from removing anything, since it syncs its
+  snapshot's name first. A sync now fails only after a write: `test_start_without_a_lease_file_frees_the_disk`.
 - **Still open:** the write of a holder that is paused inside it. The next holder would have to replace `data/` and every file that is written
   in place with a copy, atomically across a crash; that was not built. `test_holder_that_is_paused_inside_a_write_changes_no_file_of_the_next` is expected to fail.

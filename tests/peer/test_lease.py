@@ -9,12 +9,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.directory import lease
+from burstmesh.directory import lease, startup
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import lock_directory, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.monitoring.status import fetch_status
+from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.files import DiskFullError, WriteError, create_directory
 from tests.support.meshes import wait_until
 from tests.support.runs import create_run
@@ -141,6 +142,22 @@ def test_host_without_a_lease_file_removes_nothing_beside_a_later_holder(tmp_pat
     (tmp_path / FOREIGN_NAME).write_bytes(b"")
     with pytest.raises(InputError, match="has taken over"):
         data.remove("checkpoint-1")
+
+
+def test_start_without_a_lease_file_frees_the_disk(tmp_path, monkeypatch):
+    def touch_unless_full(path, *arguments, **options):
+        if (directory / "data/gradient-17").exists():
+            raise OSError(errno.ENOSPC, "disk is full")
+        touch(path, *arguments, **options)
+
+    run = create_run(tmp_path, steps=33, batch={"sequences": 1}, model={"layers": 1})
+    run_reference(run, directory := tmp_path / "peer", 1)
+    touch, wait_for_disk = Path.touch, Mock(side_effect=[None])
+    monkeypatch.setattr(Path, "touch", touch_unless_full)
+    monkeypatch.setattr(startup, "time", Mock(sleep=wait_for_disk))
+    with lock_directory(directory):
+        assert open_run(run, get_layout(run), directory, member_count=1).restored.head.step == 33
+    wait_for_disk.assert_called_once()
 
 
 def test_holder_writes_nothing_while_its_renewals_fail(tmp_path, monkeypatch):

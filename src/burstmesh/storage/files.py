@@ -79,7 +79,7 @@ class DiskDirectory:
         self.check_access: Callable[[bool], None] = lambda is_write: None
         """Raises InputError if this process may no longer change the directory.
 
-        Unless the change is a removal, it may also raise OSError, which counts as a failed write.
+        For a write, unlike a removal or a mere sync, an OSError counts as that write's failure.
         """
         self._unsynced_descriptors: dict[str, int] = {}
         """Open from a file's first write to its sync, or the kernel may forget a write error."""
@@ -155,7 +155,10 @@ class DiskDirectory:
             os.ftruncate(descriptor, size)
 
     def sync(self, name: str) -> None:
-        with self._convert_write_errors(name), self._open(name, os.O_RDONLY) as descriptor:
+        with (
+            self._convert_write_errors(name, is_write=False),
+            self._open(name, os.O_RDONLY) as descriptor,
+        ):
             writing_descriptor = self._unsynced_descriptors.pop(name, None)
             try:
                 os.fdatasync(writing_descriptor or descriptor)
@@ -164,7 +167,8 @@ class DiskDirectory:
             if name not in self._durable_names:
                 os.fsync(self._descriptor)
                 self._durable_names.add(name)
-            self.check_access(True)  # The process may have been paused since the last check.
+            # The process may have been paused since the last check.
+            self.check_access(writing_descriptor is not None)
 
     def rename(self, name: str, new_name: str) -> None:
         self._durable_names -= {name, new_name}
