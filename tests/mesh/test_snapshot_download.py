@@ -24,8 +24,8 @@ class DownloadFixture:
     def __init__(self, directory):
         run = self.run = create_run(directory, steps=SNAPSHOT_STEP)
         self.layout, self.path = get_layout(run), directory / "peer"
-        run_reference(run, directory / "server", process_count=1)
         run_reference(run, self.path, 1, HELD_STEP)
+        run_reference(run, shutil.copytree(self.path, directory / "server"), process_count=1)
         self.server = open_run(run, self.layout, directory / "server").store
         self.store = open_run(run, self.layout, self.path).store
         self.header = self.server.snapshots.read_header(SNAPSHOT_STEP)
