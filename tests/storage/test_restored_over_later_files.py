@@ -33,3 +33,20 @@ def test_later_snapshot_is_logged_only_if_the_log_has_lost_steps(
     opened = open_run(run, get_layout(run), directory, member_count=3)
     assert opened.restored.head.step == opened.store.log.head.step == expected_step
     assert bool(opened.store.log.list_lost_steps()) == (expected_step > 20)
+
+
+@pytest.mark.parametrize(("voted_step", "expected_step"), [(15, 15), (16, 16)])
+@pytest.mark.parametrize("last_step", [16, 33])
+def test_snapshot_of_the_next_step_is_logged_only_if_the_vote_shows_its_commit(
+    tmp_path, last_step, voted_step, expected_step
+):
+    """After a restore of every member, the mesh may decide that step differently."""
+    run = create_run(tmp_path, steps=50, batch={"sequences": 1}, model={"layers": 1})
+    run_reference(run, directory := tmp_path / "peer", 1, 15)
+    shutil.copytree(directory, tmp_path / "backup")
+    run_reference(run, directory, 1, last_step)
+    shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    vote = msgspec.msgpack.encode(VoteState(committed_step=voted_step))
+    VoteFile(DiskDirectory(directory / "data"), None).write(vote)
+    opened = open_run(run, get_layout(run), directory, member_count=3)
+    assert opened.restored.head.step == opened.store.log.head.step == expected_step

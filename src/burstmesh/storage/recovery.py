@@ -220,16 +220,10 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
-    if can_fetch and max(unlogged_steps, default=0) > log.head.step + 1:
-        vote = read_stored_vote_state(directory)
-        # If one is beyond the vote too, or the log's gradients are not pruned, a backup may have
-        # been restored beside those snapshots. Logging them would turn the steps before them into
-        # lost records, which perhaps no member has.
-        known_step = max(vote.committed_step, log.head.step)
-        is_beyond_vote = vote.promised is not None and max(unlogged_steps) > known_step + 1
-        if is_beyond_vote or any(step <= log.head.step for step in store.gradients.list_steps()):
-            unlogged_steps = [step for step in unlogged_steps if step <= log.head.step + 1]
-    if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
+    if can_fetch:
+        last_step = _find_last_loggable_step(store, directory, max(unlogged_steps, default=0))
+        unlogged_steps = [step for step in unlogged_steps if step <= last_step]
+        # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [
         entry
@@ -248,6 +242,21 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
                 "move it out of the data directory",
                 step,
             )
+
+
+def _find_last_loggable_step(store: Store, directory: Directory, snapshot_step: int) -> int:
+    """Return the last step whose snapshot a member of several may take for committed.
+
+    A backup may have been restored beside later snapshots, up to `snapshot_step`. The mesh may
+    decide their steps differently, and perhaps no member has the records before them.
+    """
+    if snapshot_step <= (head_step := store.log.head.step):
+        return head_step
+    vote = read_stored_vote_state(directory)
+    known_step = snapshot_step if vote.promised is None else max(vote.committed_step, head_step)
+    has_unpruned_gradient = any(step <= head_step for step in store.gradients.list_steps())
+    is_restored = has_unpruned_gradient or snapshot_step > known_step + 1
+    return min(known_step, head_step + 1) if is_restored else known_step
 
 
 def _complete_snapshots(store: Store) -> None:
