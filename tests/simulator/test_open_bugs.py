@@ -5,16 +5,15 @@ from msgspec.structs import replace
 
 from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
-from burstmesh.mesh.consensus import decision
 from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
-from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from tests.simulator.test_disk_repair import open_store, train_mesh
+from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
+from tests.simulator.test_retrained_steps import check_records, stop_after_steps
 from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
 
@@ -27,22 +26,6 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file has the withdrawal")
-def test_withdrawn_upgrade_stays_withdrawn_after_every_member_is_restored():
-    simulation, peers = start_simulation(3)
-    simulation.upgrades.start_upgrade(peers[:1], 1)
-    backups = [(peer.upgrade_file, peer.approvals) for peer in peers]
-    peers[0].stage_upgrade(None)
-    simulation.world.run_until(lambda: False, 3)
-    for peer, backup in zip(peers, backups, strict=True):
-        peer.stop()
-        peer.upgrade_file, peer.approvals = backup
-    peers[1].stage_upgrade(peers[0].upgrade_file.staged)
-    for peer in peers:
-        peer.start()
-    assert not simulation.world.run_until(lambda: peers[0].version == "1", 30)
-
-
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
 def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
     simulation, peers = start_simulation(3, step_count=1000)
@@ -53,26 +36,6 @@ def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
     stopped.stop()
     running = [peer for peer in peers if peer is not stopped]
     simulation.require_step("after the stop", len(simulation.checker.records) + 2, lambda: running)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="each waits for another's record")
-def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(monkeypatch):
-    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
-    simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
-    backups = [peer.disk.copy_contents() for peer in peers]
-    wait_for_step(simulation, 12, peers)
-    records = list(simulation.checker.records)
-    for peer, backup in zip(peers, backups, strict=True):
-        peer.stop(loses_power=True)
-        simulation.checker.record_disk_damage(peer)
-        peer.disk.replace_contents(backup)
-        log = open_store(simulation, peer).log
-        later_records = map(abbreviate_record, records[log.head.step :])
-        log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT) for record in later_records])
-        peer.start()
-    monkeypatch.setattr(decision, "rebuild_record", lambda *_: None)
-    with pytest.raises(LostStepError, match="fork"):
-        wait_for_step(simulation, len(records), peers)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")
@@ -135,3 +98,22 @@ def test_late_lab_votes_in_a_running_fork_after_its_parent_has_removed_four_memb
     late.is_retired = False
     late.start()
     assert simulation.world.run_until(lambda: late.node and late.node.is_ready, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=LostStepError, reason="no file has the record or its hash")
+def test_lone_member_resumes_after_adjacent_records_are_lost_from_every_file():
+    simulation, (peer,) = train_mesh(1, 4, snapshot_interval_steps=64)
+    expected = stop_after_steps(simulation, peer)
+    for step in (3, 4):
+        corrupt_record(simulation, peer, step)
+    check_records(simulation, peer, expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later step needs the record")
+def test_lone_member_recomputes_an_old_record_that_is_lost_from_every_file():
+    simulation, (peer,) = train_mesh(1, 20, snapshot_interval_steps=4)
+    peer.stop()
+    corrupt_record(simulation, peer, 3)
+    peer.start()
+    wait_for_step(simulation, 30, [peer])
+    assert not open_store(simulation, peer).log.list_lost_steps()
