@@ -5,9 +5,11 @@ import ctypes
 import pytest
 from torch import nn
 
+from burstmesh.config.loader import load_run_config
 from burstmesh.model.engines import create_engine
 from tests.model import test_export_settings as chats
 from tests.model.test_export import FINE_TUNING, export_run
+from tests.support.custom_models import write_custom_run
 from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run
 
@@ -32,6 +34,20 @@ def test_memory_plan_includes_a_custom_stages_native_allocations(tmp_path):
     model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_native_stages"}
     memory = create_engine(create_run(tmp_path, model=model)).stages[1].memory
     assert memory.unplanned_bytes >= SCRATCH_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closures are not searched")
+def test_memory_plan_includes_a_table_that_a_closure_keeps(tmp_path, monkeypatch):
+    def get_base_bytes(size):
+        source = (
+            "import numpy as np\n"
+            f"activate = (lambda table: lambda x: x * len(table))(np.empty({size}, np.uint8))\n"
+        )
+        return create_engine(
+            load_run_config(write_custom_run(tmp_path, monkeypatch, source))
+        ).base_bytes
+
+    assert get_base_bytes(200 << 20) > get_base_bytes(1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 4 does not count text pairs")
