@@ -9,9 +9,11 @@ from burstmesh.launch.launcher import WorkerExit
 from burstmesh.launch.pilot import Pilot, PilotSettings
 from burstmesh.launch.pilot_credential import PilotCredential
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL, PilotClient, PilotServer
+from burstmesh.net.credential import parse_token
 from burstmesh.net.identity import create_member_credential, issue_worker_token
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
+from burstmesh.peer import worker_access
 from tests.support.links import wait_until
 
 
@@ -55,3 +57,28 @@ def test_the_return_of_the_peer_ends_the_backoff_of_every_worker(monkeypatch):
         assert task.result() == pilot_module.RUN_FINISHED
 
     asyncio.run(run_pilot())
+
+
+def test_peer_tells_its_pilots_only_of_a_pause(monkeypatch):
+    async def count_notices():
+        credential, server = create_member_credential("a"), PilotServer()
+        on_open, on_pause = Mock(), Mock()
+        transport = Transport(credential)
+        transport.serve("worker", PILOT_PROTOCOL, server)
+        address = f"127.0.0.1:{transport.listen('127.0.0.1:0')}"
+        token = parse_token(issue_worker_token(credential, "pilot"))
+        client = PilotClient(address, token, on_open, Mock(), on_pause)
+        await wait_until(lambda: on_open.called and server._uninformed_links)
+        monkeypatch.setattr(worker_access, "create_host_plan", lambda *_: None)
+        monkeypatch.setattr(
+            worker_access, "is_receiving_paused", Mock(side_effect=[False, True, True])
+        )
+        for _ in range(3):
+            worker_access.WorkerAccess.update_pilots(Mock(pilots=server), Mock(), Mock())
+        server.announce_finished_run()
+        await wait_until(lambda: client.is_run_finished)
+        transport.close()
+        client.transport.close()
+        return on_pause.call_count
+
+    assert asyncio.run(count_notices()) == 2

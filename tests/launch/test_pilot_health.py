@@ -154,3 +154,23 @@ def test_start_that_hangs_is_repeated_and_a_slow_one_succeeds(run_pilot):
 def test_pilot_exits_if_every_start_hangs(run_pilot):
     _, _, result = run_pilot(lambda *_: asyncio.Event().wait())
     assert result.kind == "error" and "not ready" in result.detail
+
+
+def test_failure_timeout_begins_when_the_peer_receives_again(run_pilot):
+    async def run_script(launcher, worker_id, index):
+        for _ in range(60):
+            if asyncio.get_running_loop().time() < 1000:
+                launcher._pilot._handle_pause()
+            await asyncio.sleep(1)
+        return WorkerExit("error", "cannot register")
+
+    _, end_time, result = run_pilot(run_script)
+    assert result.kind == "error" and 1580 < end_time < 1700
+
+
+def test_repeated_failure_is_logged_once_with_its_workers_id(run_pilot, caplog):
+    async def run_script(launcher, worker_id, index):
+        return WorkerExit("error", f"refused worker {worker_id}")
+
+    first_id, *later_ids = run_pilot(run_script)[0].tasks
+    assert later_ids and caplog.messages == [f"a worker failed: refused worker {first_id}"]

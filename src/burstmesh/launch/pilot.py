@@ -221,8 +221,7 @@ class Pilot:
                     raise InputError(REVOKED_REASON)
                 return WorkerExit("error", reason.detail or "no worker has completed an attempt")
             if reason.kind not in ("exited", "killed"):
-                detail = reason.detail.replace(worker_id, "ID")
-                self._warn_once("worker", f"a worker failed: {detail}")
+                self._warn_once("worker", f"a worker failed: {reason.detail}", worker_id)
             if reason.kind == "killed" or now - started_at > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
             else:
@@ -297,6 +296,10 @@ class Pilot:
             return False
         return self._runtime.get_time() - self._healthy_at > self._settings.failure_timeout_s
 
+    def _handle_pause(self) -> None:
+        """No worker can register or complete an attempt, so the failure timeout restarts."""
+        self._healthy_at = self._runtime.get_time()
+
     def _end_backoffs(self) -> None:
         self._peer_answer.set()
         self._last_warnings.pop("peer", None)
@@ -309,9 +312,8 @@ class Pilot:
         while not result:
             self._peer_answer.clear()
             address, credential = self._settings.peer_address, self._credential.current
-            client = PilotClient(
-                address, credential, self._end_backoffs, self._host_plans.put_nowait
-            )
+            handlers = (self._end_backoffs, self._host_plans.put_nowait, self._handle_pause)
+            client = PilotClient(address, credential, *handlers)
             try:
                 result = await self._poll_client(client)
             finally:
@@ -373,7 +375,8 @@ class Pilot:
             self._launcher.close()
             self._memory_claim.close()
 
-    def _warn_once(self, subject: str, message: str) -> None:
-        if message != self._last_warnings.get(subject):
-            self._last_warnings[subject] = message
+    def _warn_once(self, subject: str, message: str, worker_id: str = "") -> None:
+        """A message that differs from the previous one only in `worker_id` is a repetition."""
+        if (pattern := message.replace(worker_id, "")) != self._last_warnings.get(subject):
+            self._last_warnings[subject] = pattern
             logger.warning("%s", message)

@@ -18,7 +18,11 @@ class RunFinished(msgspec.Struct, tag=True):
     pass
 
 
-PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan)
+class ReceivingPaused(msgspec.Struct, tag=True):
+    """Repeated while a full disk keeps the peer from reading its workers' links."""
+
+
+PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan | ReceivingPaused)
 
 
 class PilotServer:
@@ -33,6 +37,10 @@ class PilotServer:
             self._host_plan = plan
             for link in self._uninformed_links:
                 link.send(plan)
+
+    def announce_pause(self) -> None:
+        for link in self._uninformed_links:
+            link.send(ReceivingPaused())
 
     def announce_finished_run(self) -> None:
         while self._uninformed_links:
@@ -59,6 +67,7 @@ class PilotClient:
         credential: Credential,
         on_open: Callable[[], None],
         on_host_plan: Callable[[HostPlan], None],
+        on_pause: Callable[[], None],
     ) -> None:
         self.transport = Transport(credential)
         self.is_run_finished = False
@@ -67,6 +76,7 @@ class PilotClient:
         self._peer_address = peer_address
         self._on_open = on_open
         self._on_host_plan = on_host_plan
+        self._on_pause = on_pause
         self._link = self._dial_peer()
 
     @property
@@ -84,6 +94,8 @@ class PilotClient:
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         if isinstance(message, HostPlan):
             self._on_host_plan(message)
+        elif isinstance(message, ReceivingPaused):
+            self._on_pause()
         else:
             self.is_run_finished = True
 

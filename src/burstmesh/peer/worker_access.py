@@ -16,6 +16,7 @@ from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PilotServer
 from burstmesh.launch.verifier_launcher import VerifierLauncher
+from burstmesh.memory import is_receiving_paused
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.connection import RemoteCertificate
 from burstmesh.net.credential import parse_token
@@ -100,6 +101,8 @@ class WorkerAccess:
         self.release_pilots(node)
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))
+        if is_receiving_paused():
+            self.pilots.announce_pause()
 
     def release_pilots(self, node: MeshNode) -> None:
         """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
