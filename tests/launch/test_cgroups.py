@@ -1,11 +1,13 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
 import contextlib
+import math
 import os
 import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -13,7 +15,9 @@ from burstmesh.directory.memory_budget import get_command_memory_bytes, get_memo
 from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
+from burstmesh.launch.host_plan import PILOT_BYTES
 from burstmesh.launch.memory_claims import MemoryClaim
+from burstmesh.launch.pilot import Pilot
 from tests.support.custom_models import requires_cgroups
 
 FILL_PAGE_CACHE = """
@@ -124,7 +128,41 @@ def test_pilots_and_commands_leave_what_other_processes_hold(
     monkeypatch.setattr(memory_claims, "MACHINE_PATH", tmp_path / limit_name)
     with contextlib.closing(MemoryClaim()) as claim:
         assert claim.read_available_bytes() == 512 << 20
+        pilot, plan = Mock(_memory_claim=claim, _available_bytes=math.inf), Mock(options=())
+        Pilot._choose_roles(pilot, plan)
+    assert plan.choose_roles.call_args.args[1] == (512 << 20) - PILOT_BYTES
     assert get_command_memory_bytes() == 513 << 20
+
+
+def test_a_pilot_keeps_its_roles_when_another_pilot_leaves():
+    pilot, plan = Mock(_available_bytes=math.inf), Mock(options=())
+    for size in (3, 1, 3):
+        pilot._memory_claim.read_available_bytes.return_value = PILOT_BYTES + size
+        Pilot._choose_roles(pilot, plan)
+    assert [call.args[1] for call in plan.choose_roles.call_args_list] == [3, 1, 1]
+
+
+def test_claims_on_the_machine_do_not_depend_on_the_mount_of_proc():
+    command = ["unshare", "--pid", "--fork", "--mount-proc", "stat", "-Lc", "%d %i"]
+    result = subprocess.run([*command, memory_claims.MACHINE_PATH], capture_output=True, text=True)
+    if result.returncode or not os.path.exists("/proc/self/ns/time"):
+        pytest.skip("needs a new PID namespace, and time namespaces")
+    status = memory_claims.MACHINE_PATH.stat()
+    assert result.stdout.split() == [str(status.st_dev), str(status.st_ino)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file is common to both")
+def test_pilots_in_separate_time_namespaces_see_each_others_claims(tmp_path, monkeypatch):
+    monkeypatch.setattr(cgroups, "_find_own_directories", dict)
+    with contextlib.ExitStack() as cleanups:
+        claims = []
+        for name in "ab":
+            (tmp_path / name).touch()
+            monkeypatch.setattr(memory_claims, "MACHINE_PATH", tmp_path / name)
+            claims.append(cleanups.enter_context(contextlib.closing(MemoryClaim())))
+        free_bytes = claims[0].read_available_bytes()
+        claims[1].set_claimed_bytes(100)
+        assert claims[0].read_available_bytes() == free_bytes - 100
 
 
 @pytest.mark.parametrize("is_cgroup", [False, True])

@@ -87,12 +87,12 @@ def test_a_pilot_yields_its_extra_processes_to_another_pilots_claim(tmp_path, mo
             claim = cleanups.enter_context(contextlib.closing(memory_claims.MemoryClaim()))
             pilot = pool.start_pilot("worker", "--workers", 2)
         available_sizes = []
-        for claimed_bytes, aggregator_count in ((0, 2), (limit_bytes, 0), (0, 2)):
+        for claimed_bytes, aggregator_count in ((0, 2), (limit_bytes, 0), (0, 0)):
             claim.set_claimed_bytes(claimed_bytes)
             wait_until(lambda n=aggregator_count: len(pilot.list_ready_pids("aggregator")) == n)
             pool.wait_for_steps(2)
             available_sizes.append(claim.read_available_bytes())
-        assert available_sizes[2] == available_sizes[0] < available_sizes[1] < limit_bytes
+        assert available_sizes[0] < available_sizes[1] == available_sizes[2] < limit_bytes
 
 
 def test_a_pilot_runs_the_fastest_option_that_fits(tmp_path):

@@ -10,6 +10,7 @@ import socket
 import ssl
 import sys
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -200,6 +201,18 @@ async def test_idle_link_survives_and_silent_link_closes():
     link._timer.cancel()  # The dialling end stops sending keepalives, as a paused process does.
     await wait_until(lambda: b.closed)
     assert b.closed[0].close_reason == "nothing received for 0.5 s"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's link has one stream")
+@run_on_loop
+async def test_paused_peer_still_receives_a_workers_reports(monkeypatch):
+    worker, peer = create_worker("a"), Node(CREDENTIALS["a"])
+    link = await worker.connect(peer)
+    is_paused = Mock(return_value=True)
+    monkeypatch.setattr("burstmesh.net.streams.is_receiving_paused", is_paused)
+    link.send(Note(1))
+    await wait_until(lambda: peer.messages or is_paused.call_count > 4)
+    assert peer.messages
 
 
 @run_on_loop

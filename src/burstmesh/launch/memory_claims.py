@@ -14,7 +14,11 @@ from typing import NamedTuple
 
 from burstmesh.launch.cgroups import list_memory_limits
 
-MACHINE_PATH = Path("/proc/meminfo")
+_TIME_NAMESPACE_PATH = Path("/proc/self/ns/time")
+MACHINE_PATH = (
+    _TIME_NAMESPACE_PATH if os.path.exists(_TIME_NAMESPACE_PATH) else Path("/proc/meminfo")
+)
+"""Each mount of /proc has its own inodes, but containers usually share the time namespace's."""
 _MAX_CLAIM_BYTES = 1 << 42
 _LOCK_SPACE_BYTES = 1 << 62
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # From Linux's fcntl.h. Some Python builds lack them.

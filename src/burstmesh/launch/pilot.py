@@ -94,6 +94,8 @@ class Pilot:
         self._is_revoked = False
         self._has_cpu_set = config.worker_cpus >= 1
         self._memory_claim = MemoryClaim()
+        self._available_bytes = math.inf
+        """The minimum so far. It never rises, since a change of roles can restart all workers."""
         self._host_plans: asyncio.Queue[HostPlan] = asyncio.Queue()
         self._has_host_plan = asyncio.Event()
         self._planned_roles: tuple[str, ...] = ()
@@ -281,7 +283,8 @@ class Pilot:
         if not self._has_cpu_set:  # The peer divides only a CPU set's aggregators among steps.
             plan = HostPlan(tuple(o for o in plan.options if o.roles.count(AGGREGATOR_ROLE) == 1))
         available_bytes = self._memory_claim.read_available_bytes() - PILOT_BYTES
-        roles = plan.choose_roles(worker_count, available_bytes)
+        self._available_bytes = min(self._available_bytes, available_bytes)
+        roles = plan.choose_roles(worker_count, self._available_bytes)
         if plan.options and roles != (best := plan.options[0]).roles:
             needed_mib = math.ceil((best.get_needed_bytes(worker_count) + PILOT_BYTES) / 2**20)
             self._warn_once(
