@@ -7,7 +7,7 @@ from tests.simulator.test_disk_repair import open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 
 
-def restore_peers(monkeypatch):
+def restore_peers(monkeypatch, holder_count=3):
     """`rebuild_record` returns None for the torch engine's result on another CPU type."""
     simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
     backups = [peer.disk.copy_contents() for peer in peers]
@@ -18,7 +18,8 @@ def restore_peers(monkeypatch):
         simulation.checker.record_disk_damage(peer)
         peer.disk.replace_contents(backup)
         log = open_store(simulation, peer).log
-        later_records = map(abbreviate_record, records[log.head.step :])
+        last_step = len(records) if peer in peers[:holder_count] else 0
+        later_records = map(abbreviate_record, records[log.head.step : last_step])
         log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT) for record in later_records])
         peer.start()
     rebuilt_steps = []
@@ -50,3 +51,9 @@ def test_restored_members_wait_for_an_unreachable_one(monkeypatch):
     rebuilt_steps.clear()
     simulation.world.run_until(lambda: False, 3 * decision.LOST_STEP_TIMEOUT_S)
     assert rebuilt_steps
+
+
+def test_holders_of_a_record_do_not_exit_while_a_member_lacks_it(monkeypatch):
+    simulation, peers, rebuilt_steps = restore_peers(monkeypatch, holder_count=2)
+    simulation.world.run_until(lambda: False, 2 * decision.LOST_STEP_TIMEOUT_S)
+    assert rebuilt_steps and all(peer.node for peer in peers)

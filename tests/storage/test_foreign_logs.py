@@ -114,3 +114,9 @@ def test_nothing_is_written_without_its_tag(parents, tmp_path):
     (directory / "data/identity").write_bytes(files["identity"])
     vote_file.write(b"state")
     assert VoteFile(DiskDirectory(directory / "data"), None).stored_state == b"state"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both have the empty fork id")
+def test_meshes_that_are_founded_apart_have_different_tags(parents, tmp_path):
+    stores = [start_peer(parents[0], tmp_path / name, 1).store for name in ("first", "second")]
+    assert len({store.log.fork_tag.get_written_tag() for store in stores}) == 2

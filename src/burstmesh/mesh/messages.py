@@ -303,6 +303,8 @@ class FaultReport(_Report, frozen=True):
     """The latest ones, while the run may have diverged. Every lab then advises the same fork."""
     fault_count: int = 0
     """How often this process has found that its machine miscomputed or corrupted memory."""
+    lost_step: int = 0
+    """The next step, if the peer has logged it, and its recomputation differs."""
 
 
 class FetchReport(_Report, frozen=True):

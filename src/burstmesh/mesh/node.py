@@ -339,7 +339,7 @@ class MeshNode:
             membership=self.members.build_report(),
             pool=self._build_pool_report(),
             steps=self._build_step_reports(),
-            faults=self.faults.build_report(),
+            faults=replace(self.faults.build_report(), lost_step=self.decision.lost_step),
             check_results=self.doubts.cross_check.list_results(),
             fetch=self._fetches.build_report(),
             approvals=ApprovalReport(

@@ -68,11 +68,13 @@ class StepDecision:
         self._disputed: StepRecord | None = None
         """This peer's first result for a gradient that it has evaluated again."""
         self._restore_count = 0
+        self.lost_step = 0
+        """See `FaultReport.lost_step`."""
         self._lost_since: float | None = None
         """Since when every member has waited for the next step, whose recomputation differs."""
 
     def handle_commit(self) -> None:
-        self._restore_count, self._lost_since = 0, None
+        self._restore_count, self._lost_since, self.lost_step = 0, None, 0
 
     def start_step(self) -> None:
         self.rejected_hash = self._disputed = None
@@ -193,16 +195,19 @@ class StepDecision:
             raise LostStepError(cause, step - 1)
 
     def _poll_lost_step(self) -> bool:
-        """Return whether all members have lacked the next logged step for LOST_STEP_TIMEOUT_S.
+        """Return whether all members have reported the same `lost_step` for LOST_STEP_TIMEOUT_S.
 
+        Members without its record could decide that step again once its holders have exited.
         One may become unreachable in the second half of that time, since it may have exited.
         """
-        steps, now = self._catch_up.member_steps, self._runtime.get_time()
+        self.lost_step = self._replica.step if self._log.read_record(self._replica.step) else 0
+        steps = self._catch_up.member_lost_steps | {self._consensus.name: self.lost_step}
+        now = self._runtime.get_time()
         lost_since = now if self._lost_since is None else self._lost_since
         is_complete = all(member.name in steps for member in self._membership.pinned_members)
         is_lost = (
             len(set(steps.values())) == 1
-            and self._log.read_record(self._replica.step) is not None
+            and self.lost_step > 0
             and (is_complete or now - lost_since > LOST_STEP_TIMEOUT_S / 2)
         )
         self._lost_since = lost_since if is_lost else None

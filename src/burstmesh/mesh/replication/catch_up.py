@@ -81,10 +81,9 @@ class CatchUp:
         return not record or bool(self._replica.find_missing(step, record.gradient_hashes))
 
     @property
-    def member_steps(self) -> dict[str, int]:
-        """The committed step of this peer and of each reachable member, by name."""
-        steps = {name: h.committed_step for name, h in self._neighbors.reachable.items()}
-        return steps | {self._neighbors.name: self._replica.head.step}
+    def member_lost_steps(self) -> dict[str, int]:
+        """The `FaultReport.lost_step` of each reachable member, by name."""
+        return {name: h.faults.lost_step for name, h in self._neighbors.reachable.items()}
 
     def get_record(self) -> StepRecord | None:
         """Return the committed record of the replica's next step, if it has been fetched."""
