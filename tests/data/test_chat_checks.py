@@ -331,6 +331,10 @@ def test_token_that_also_ends_the_reasoning_is_no_stop_token():
             "This one.<|end|>" * 2,
         ),
         (
+            "{% generation %}{{ m.content }}{% endgeneration %}({{ m.thinking }})<|end|>",
+            "This one.<|end|>" * 2,
+        ),
+        (
             "{% if loop.last %}{% generation %}{{ m.thinking }}{{ m.content }}<|end|>"
             "{% endgeneration %}{% else %}{{ m.thinking }}{{ m.content }}<|end|>{% endif %}",
             "Hm.This one.<|end|>",

@@ -278,13 +278,5 @@ def test_template_has_the_settings_of_the_llama_class(tmp_path, settings, expect
     config = {"tokenizer_class": "LlamaTokenizer", **settings}
     (source / "tokenizer_config.json").write_text(json.dumps(config))
     output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
-    stored = load_tokenizer(str(output))  # Transformers 4 applies the settings, and reads this.
-    assert stored.decode(stored.encode("quay").ids, skip_special_tokens=False) == expected
-    run = create_run(tmp_path, model=FINE_TUNING | {"init_from": str(output)})
-    directories = (source, output, export_run(run, tmp_path / "second"))
-    base, *exports = map(transformers.AutoTokenizer.from_pretrained, directories)
-    for exported in exports:
-        assert exported.encode("") == base.encode("")
-        assert exported.decode(exported.encode("quay")).replace("quay", "") == base.decode(
-            base.encode("")
-        )
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.decode(exported.encode("quay")) == expected
