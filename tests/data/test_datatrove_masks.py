@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.shard_rows import decode_row
 from burstmesh.errors import InputError
-from tests.support.runs import create_run
+from tests.support.runs import create_run, read_log, run_cli, write_run
 
 
 @pytest.fixture
@@ -48,3 +48,19 @@ def test_earlier_run_keeps_its_digest_and_no_new_run_ignores_the_mask(tmp_path, 
             open_corpus(new_run, path, is_new_run=True)
     (tmp_path / "a.ds.loss").unlink()
     assert open_corpus(run, tmp_path / "unmasked.bin").digest == corpus.digest
+
+
+@pytest.mark.parametrize("has_other_source", [False, True])
+def test_held_out_sample_without_targets_has_no_loss(tmp_path, has_other_source):
+    (np.arange(100, dtype="<u2") % 50).tofile(tmp_path / "a.ds")
+    (np.arange(100) == 99).tofile(tmp_path / "a.ds.loss")  # No sequence has that token.
+    evaluation = {"files": ["a.ds"], "sequences": 2}
+    if has_other_source:
+        files = {"masked": "a.ds", "plain": "corpus/held-out.bin"}
+        sources = [{"name": name, "files": [file]} for name, file in files.items()]
+        evaluation |= {"files": None, "sources": sources}
+    path = write_run(tmp_path, steps=1, evaluation=evaluation)
+    run_cli("reference", path, "--dir", tmp_path / "run", "--processes", 1)
+    (step,) = read_log(tmp_path / "run")
+    assert list(step["held_out_losses"]) == ["plain"] * has_other_source
+    assert step["held_out_loss"] == step["held_out_losses"].get("plain")

@@ -26,7 +26,10 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
     gradient_hashes: tuple[bytes, ...]
     loss: float
     held_out_result: float | dict[str, float] | None
-    """The held-out loss, or with `evaluation.sources` that of each source by name."""
+    """The held-out loss, or with `evaluation.sources` that of each source by name.
+
+    It is 0 for a sample without targets, which has no loss.
+    """
     gradient_norm: float
     learning_rate: float
     checksum: bytes
@@ -36,13 +39,16 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def held_out_loss(self) -> float | None:
-        """The mean over the held-out sources."""
-        result = self.held_out_result
-        return statistics.fmean(result.values()) if isinstance(result, dict) else result
+        """The mean over the held-out sources that have a loss."""
+        if isinstance(self.held_out_result, dict):
+            losses = self.held_out_losses.values()
+            return statistics.fmean(losses) if losses else None
+        return self.held_out_result or None
 
     @property
     def held_out_losses(self) -> dict[str, float]:
-        return self.held_out_result if isinstance(self.held_out_result, dict) else {}
+        results = self.held_out_result if isinstance(self.held_out_result, dict) else {}
+        return {name: loss for name, loss in results.items() if loss}
 
     @property
     def run_fingerprint(self) -> bytes:
