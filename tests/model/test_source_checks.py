@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from importlib.util import find_spec
 
 import pytest
 from msgspec.structs import replace
@@ -58,21 +59,36 @@ transformers.AutoModelForCausalLM.from_pretrained("lab/model")
 """
 
 
-def test_offline_run_starts_from_the_cache_of_transformers(tmp_path):
+def fill_cache_with_transformers(tmp_path):
+    """Return the arguments and the environment of a new offline run."""
     save_model(tmp_path / "source", CONFIGS["llama"])
     save_tokenizer(tmp_path / "source")
     (tmp_path / "source/tokenizer_config.json").write_text("{}")
     with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
         environment = os.environ | environment | {"HF_HUB_OFFLINE": "0"}
         subprocess.run([sys.executable, "-c", LOAD_MODEL], env=environment, check=True)
-    arguments = (
-        write_run(tmp_path, model=HUB_MODEL),
-        *REFERENCE_OPTIONS,
-        "--dir",
-        tmp_path / "run",
-    )
-    result = run_cli("reference", *arguments, environment=environment | {"HF_HUB_OFFLINE": "1"})
+    path = write_run(tmp_path, model=HUB_MODEL)
+    arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
+    return arguments, environment | {"HF_HUB_OFFLINE": "1"}
+
+
+def test_offline_run_starts_from_the_cache_of_transformers(tmp_path):
+    arguments, environment = fill_cache_with_transformers(tmp_path)
+    result = run_cli(*arguments, environment=environment)
     assert "The run starts from the cached weights alone" in result.stderr
+
+
+@pytest.mark.skipif(find_spec("peft") is not None, reason="peft requests the adapter")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="this cache equals that of a repository without an adapter",
+)
+def test_adapter_that_the_cache_of_transformers_omits_is_refused(tmp_path):
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/adapter_config.json").write_text("{}")
+    arguments, environment = fill_cache_with_transformers(tmp_path)
+    run_cli(*arguments, environment=environment, expected_status=2)
 
 
 def test_plan_caches_the_listing_for_a_complete_model_table(tmp_path):
