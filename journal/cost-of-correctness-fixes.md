@@ -10,3 +10,16 @@ examples/demo.toml, on an otherwise idle virtual machine with 32 AMD EPYC cores.
 
 The medians differ by 15% and 18%. In the second run with the fixes, the virtual CPUs waited 46 s for their host, against at most 6 s in the others. The other
 two pairs differ by 2 to 3% with AdamW, and by 5 to 11% with Muon. The model has 0.7M parameters, so this says little about 355M.
+
+## `prepare`
+
+User and system CPU time of `burstmesh prepare` on local JSON Lines, with the tokenizer and the template of SmolLM2-135M-Instruct and `RAYON_NUM_THREADS=2`. The two commits
+ran alternately on the same machine, which other jobs kept at a load of 33 to 50. The text is source code of Python's standard library.
+
+| CPU seconds | 8596c830 | ca1d807d, with the checks of message fields, inputs and stop tokens |
+|---|---|---|
+| Plain text, 19.5 MB | 19.9, 19.6, 19.8 | 20.2, 20.2, 16.9 |
+| 8,000 chats of four messages, 11.2 MB | 16.5, 15.7, 16.1 | 15.4, 15.9, 15.3 |
+
+The medians differ by +2% and -4%, less than the runs of one commit can differ. Both commits wrote the same token files and masks. The messages had no unknown
+field, each of which costs a further rendering.
