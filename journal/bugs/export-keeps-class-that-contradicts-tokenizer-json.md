@@ -17,12 +17,15 @@
 - **Failed attempt.** The generic class ignores `add_bos_token` and `add_eos_token`, which Llama's class applies in
   transformers 4. An independent tester (a model) got a `<s>` that neither the base nor the corpus had. A stated
   setting that contradicts `tokenizer.json` is now written into it. Transformers 5 ignores the base's setting,
-  so there such an export differed from its base. It now also gets `tokenizer.5.0.0.json`, with the original post-processor, which
-  `fast_tokenizer_files` selects from that version on. A refusal would have stopped ordinary exports, since published models have this contradiction.
+  so there such an export differs from its base.
+- **Failed attempt, undone.** A second file with the original post-processor, which `fast_tokenizer_files` selected from version 5 on.
+  An independent tester (a model) found that `save_pretrained` keeps that key without the file, so no later checkpoint had a loadable tokenizer.
+  A refusal would stop ordinary exports, since published models have this contradiction.
 - **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
   its versions disagree.
 - **Cost.** An export no longer has the base's Python class. Defaults that a base leaves to its class are
   written out for the classes of GPT-2, Llama and Qwen2; another class's unstated defaults are lost. No id depends on them.
 - **Tests.** `tests/model/test_export_sources.py`, and `test_special_tokens_are_those_of_the_corpus`, whose
   case without a separator had expected the wrong stop tokens.
-  `test_template_has_the_settings_of_the_llama_class` had required the difference under transformers 5, and now compares with the base.
+  `test_template_has_the_settings_of_the_llama_class` also saves the tokenizer and loads it again.
+- **Still open.** `test_export_of_a_base_with_a_contradictory_add_bos_token_has_its_first_token` is expected to fail.

@@ -4,7 +4,9 @@
 - **Symptom.** A later source of `prompt` and `completion` strings, or one with the weight 0, replaced the trained template, with status 0.
 - **Cause.** `prepare` recorded the tokenizer's template even if no record used it, and `export` took the last source's, whatever its weights.
 - **Fix.** Each part counts its text pairs, and a corpus that has only those states no template. A source that no step up to the exported one has drawn from
-  supplies the template only if no other source has one.
-- **Still open.** Format 4 has no such count; preparing the pairs again records it. A guess from the special tokens that occur was not tried.
-- **Cost.** Not measured.
-- **Test.** `test_template_is_one_that_rendered_trained_tokens`. `test_text_pairs_of_prepare_format_4_do_not_select_the_template` is expected to fail.
+  supplies none. Format 4 has no such count, so its tokens are searched for the lines and special tokens that the template puts between a question
+  and its answer. Pairs that spell such a line count as rendered.
+- **Failed attempt.** A source without a weight still supplied the template if no other had one, and so replaced the base's. Another tester (a model) found that.
+- **Cost.** For format 4, a search up to the first match, which reads a corpus of pairs whole; not measured.
+- **Tests.** `test_template_is_one_that_rendered_trained_tokens`, `test_source_without_a_weight_does_not_replace_the_template_of_the_base`,
+  `test_text_pairs_of_prepare_format_4_do_not_select_the_template`.

@@ -9,6 +9,7 @@ import transformers
 from tokenizers import processors
 
 from burstmesh import api
+from burstmesh.data import checks
 from burstmesh.data.files import list_files, list_matches
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
@@ -290,6 +291,36 @@ def test_template_is_one_that_rendered_trained_tokens(tmp_path, base, is_paused)
         directory = train_run(tmp_path, step, amendments, model=FINE_TUNING, data=data)
         api.export_model(directory, output := tmp_path / "model")
         assert render_chats(output) == render_chats(expected)
+
+
+def test_source_without_a_weight_does_not_replace_the_template_of_the_base(tmp_path, base):
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    data = {"files": None, "sources": create_sources(text=1, chats=0)}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    assert render_chats(output) == render_chats(base)
+
+
+@pytest.mark.parametrize("has_conversation", [False, True])
+@pytest.mark.parametrize("eos_token", ["<|endoftext|>", "<turn>"])
+def test_text_pairs_of_prepare_format_4_do_not_select_the_template(
+    tmp_path, base, monkeypatch, eos_token, has_conversation
+):
+    monkeypatch.setattr(checks, "_SAMPLE_TOKENS", 2**15)
+    update_json(base / "tokenizer_config.json", eos_token=eos_token)
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    records = [{"prompt": "Is the assistant there? " * 100, "completion": "B"}] * 20
+    records += [{"messages": MESSAGES[:2]}] * has_conversation
+    (path := tmp_path / "pairs.jsonl").write_text("\n".join(map(json.dumps, records)))
+    options = PrepareOptions(tokenizer=str(base), format="chat", held_out_fraction=0)
+    prepare_corpus(list_files([str(path)]), tmp_path / "pairs", options)
+    stop_tokens = list(dict.fromkeys(["<turn>", eos_token]))
+    chat = {"template": BASE_TEMPLATE, "token_variables": {}, "stop_tokens": stop_tokens}
+    update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
+    data = {"files": None, "sources": create_sources(chats=1, pairs=1)}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    expected = base if has_conversation else tmp_path / "templates"
+    assert render_chats(output) == render_chats(expected)
 
 
 def test_chats_without_their_state_need_a_tokenizer_and_stop_at_their_answers(tmp_path, base):

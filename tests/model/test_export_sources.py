@@ -280,3 +280,6 @@ def test_template_has_the_settings_of_the_llama_class(tmp_path, settings, expect
     output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
     exported = transformers.AutoTokenizer.from_pretrained(output)
     assert exported.decode(exported.encode("quay")) == expected
+    exported.save_pretrained(tmp_path / "saved")
+    saved = transformers.AutoTokenizer.from_pretrained(tmp_path / "saved")
+    assert saved.encode("quay") == exported.encode("quay")

@@ -1,12 +1,16 @@
 """Open bugs of exports and custom models. docs/known-issues.md has a row for each."""
 
+import json
+
 import numpy as np
 import pytest
 import torch
+import transformers
+from tokenizers import processors
 from torch import nn
 
+from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.model.engines import create_engine
-from tests.model import test_export_settings as chats
 from tests.model.test_export import FINE_TUNING, export_run
 from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run
@@ -30,14 +34,18 @@ def test_memory_plan_includes_a_custom_stages_numpy_arrays(tmp_path):
     assert memory.unplanned_bytes >= SCRATCH_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 4 does not count text pairs")
-def test_text_pairs_of_prepare_format_4_do_not_select_the_template(tmp_path):
-    chats.save_tokenizer(tmp_path / "source")
-    save_model(tmp_path / "source", CONFIGS["llama"] | {"vocab_size": chats.VOCAB_SIZE})
-    chats.prepare_chats(tmp_path, chats.OWN_TEMPLATE)
-    chats.prepare_records(tmp_path, "pairs", {"prompt": "A", "completion": "B"}, format="chat")
-    chat = {"template": chats.BASE_TEMPLATE, "token_variables": {}, "stop_tokens": ["<turn>"]}
-    chats.update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
-    data = {"files": None, "sources": chats.create_sources(chats=1, pairs=1)}
-    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
-    assert chats.render_chats(output) == chats.render_chats(tmp_path / "templates")
+@pytest.mark.skipif(transformers.__version__.startswith("4."), reason="version 4 applies the key")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="transformers 5 ignores the key")
+def test_export_of_a_base_with_a_contradictory_add_bos_token_has_its_first_token(tmp_path):
+    save_model(source := tmp_path / "source", CONFIGS["llama"] | {"vocab_size": 300})
+    tokenizer = train_tokenizer(["The barge left the quay."], 270)
+    tokenizer.add_special_tokens(["<unk>", "<s>", "</s>"])
+    tokenizer.model.byte_fallback = True
+    special_tokens = [("<s>", bos_id := tokenizer.token_to_id("<s>"))]
+    tokenizer.post_processor = processors.TemplateProcessing("<s> $A", None, special_tokens)
+    tokenizer.save(str(source / "tokenizer.json"))
+    config = {"tokenizer_class": "LlamaTokenizer", "add_bos_token": False}
+    (source / "tokenizer_config.json").write_text(json.dumps(config))
+    output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
+    expected, exported = map(transformers.AutoTokenizer.from_pretrained, (source, output))
+    assert (bos_id in exported.encode("quay")) == (bos_id in expected.encode("quay"))

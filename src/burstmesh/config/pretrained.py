@@ -22,8 +22,6 @@ CONFIG_FILE_NAME = "config.json"
 ExportDtype = Literal["float32", "bfloat16"]
 WEIGHTS_FILE_NAME = "model.safetensors"
 TOKENIZER_FILE_NAME = "tokenizer.json"
-VERSION_5_TOKENIZER_FILE_NAME = "tokenizer.5.0.0.json"
-"""From that version on, transformers prefers it if `fast_tokenizer_files` names it."""
 TOKENIZER_CONFIG_FILE_NAME = "tokenizer_config.json"
 SPECIAL_TOKENS_FILE_NAME = "special_tokens_map.json"
 GENERATION_CONFIG_FILE_NAME = "generation_config.json"
@@ -159,8 +157,7 @@ def select_chat_templates(file_names: Iterable[str]) -> list[str]:
 
 
 def select_export_files(names: set[str]) -> set[str]:
-    tokenizer_names = (*VOCABULARY_FILE_NAMES, VERSION_5_TOKENIZER_FILE_NAME)
-    return names & {*_SETTINGS_FILE_NAMES, *tokenizer_names, *select_chat_templates(names)}
+    return names & {*_SETTINGS_FILE_NAMES, *VOCABULARY_FILE_NAMES, *select_chat_templates(names)}
 
 
 def cache_export_files(source: str) -> None:

@@ -13,6 +13,10 @@ from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
 from burstmesh.config.run import RunConfig
+from burstmesh.data.chat_answers import PROBE_WORD
+from burstmesh.data.chat_records import RecordError
+from burstmesh.data.chat_template import ChatTemplate
+from burstmesh.data.checks import find_corpus_word
 from burstmesh.data.files import File, NoMatchError
 from burstmesh.data.formats import (
     CHAT_FORMAT,
@@ -29,6 +33,7 @@ from burstmesh.data.tokenizer_comparison import (
     copy_rules,
     describe_vocabulary_difference,
 )
+from burstmesh.data.word_search import WordSearch
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -78,7 +83,7 @@ def describe_source(
     chat_tokens: dict[int, AddedToken] = {}
     for corpus in corpora:
         if chat := corpus.chat_format:
-            if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
+            if _has_used_template(run, files, corpus.tokenizer, chat):
                 chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
@@ -109,6 +114,29 @@ def describe_source(
         final_ids,
         template_tokens,
     )
+
+
+def _has_used_template(
+    run: RunConfig, files: Sequence[File], tokenizer: Tokenizer, chat: ChatFormat
+) -> bool:
+    """Return whether a template of `chat` has rendered a record, as opposed to only text pairs.
+
+    Version 4 does not state it, so `files` are searched for the text that precedes an answer.
+    """
+    if chat.stop_ids or not chat.template:
+        return bool(chat.template or chat.tool_template) and not chat.has_only_text_pairs
+    messages = [{"role": role, "content": PROBE_WORD} for role in ("user", "assistant")]
+    try:
+        template = ChatTemplate(chat.template, files[0].location)
+        text = template.render_text(chat.token_variables | {"messages": messages})
+    except (InputError, RecordError):
+        return True
+    # The last stop token is the eos_token, which ends text pairs too.
+    header = "".join(text.split(PROBE_WORD)[1:-1]).replace(chat.stop_tokens[-1], "\n")
+    words = [line.strip() for line in header.splitlines() if line.strip()]
+    tokens = tokenizer.get_added_tokens_decoder().values()
+    words += [token.content for token in tokens if token.special and token.content in header]
+    return not words or bool(find_corpus_word(run, files, WordSearch(tokenizer, words)))
 
 
 def find_document_format(
@@ -203,10 +231,10 @@ def find_document_format(
 def _select_chat_format(
     run: RunConfig, tokenizer: Tokenizer, formats: Mapping[str, SourceFormat]
 ) -> ChatFormat | None:
-    """Return that of the last source with a template, among those with a weight if there is one."""
-    sources = sorted(run.data.list_sources(), key=lambda item: item.weight > 0)
-    for source in reversed(sources):
-        if (source_format := formats.get(source.name)) and source_format.chat_format:
+    """Return that of the last source that has a template and a weight."""
+    for source in reversed(run.data.list_sources()):
+        source_format = formats.get(source.name)
+        if source.weight and source_format and source_format.chat_format:
             for index, token in source_format.template_tokens.items():
                 if (other := tokenizer.id_to_token(index)) not in (None, token):
                     raise InputError(

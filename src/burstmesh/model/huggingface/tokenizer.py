@@ -27,7 +27,6 @@ from burstmesh.config.pretrained import (
     SPECIAL_TOKENS_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
     TOKENIZER_FILE_NAME,
-    VERSION_5_TOKENIZER_FILE_NAME,
     VOCABULARY_FILE_NAMES,
     fetch_model_file,
     list_model_files,
@@ -56,7 +55,6 @@ from burstmesh.model.huggingface.separator import (
 
 TOKENIZER_FILE_NAMES = (
     TOKENIZER_FILE_NAME,
-    VERSION_5_TOKENIZER_FILE_NAME,
     TOKENIZER_CONFIG_FILE_NAME,
     SPECIAL_TOKENS_FILE_NAME,
     GENERATION_CONFIG_FILE_NAME,
@@ -235,15 +233,6 @@ def export_tokenizer(
             if document.added_tokens or has_new_rules:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
-            config.pop("fast_tokenizer_files", None)
-            # The source may be an export that has this file.
-            original = files.read_json(VERSION_5_TOKENIZER_FILE_NAME) or (
-                has_new_template and content
-            )
-            if original:
-                config["fast_tokenizer_files"] = [VERSION_5_TOKENIZER_FILE_NAME]
-                variant = content | {"post_processor": original["post_processor"]}
-                write_json(output_directory / VERSION_5_TOKENIZER_FILE_NAME, variant)
         else:
             # A template that ends its turns with eos_token needs the declared one.
             is_turn_token = is_fine_tuned or "eos_token" in files.read_chat_templates()
@@ -341,7 +330,6 @@ def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bo
     """Write add_bos_token and add_eos_token into the post-processor. Return whether it changed.
 
     Llama's class applies these settings in transformers 4, but the generic class ignores them.
-    So does transformers 5, which therefore gets a file with the original post-processor.
     """
     if not str(config.get("tokenizer_class")).startswith("LlamaTokenizer"):
         return False
