@@ -1,17 +1,27 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
+import contextlib
 import os
+import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 from burstmesh.directory.memory_budget import get_command_memory_bytes, get_memory_limit_bytes
-from burstmesh.launch import cgroups, pilot
+from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
-from burstmesh.launch.host_plan import PILOT_BYTES
+from burstmesh.launch.memory_claims import MemoryClaim
 from tests.support.custom_models import requires_cgroups
+
+FILL_PAGE_CACHE = """
+import mmap, tempfile
+with tempfile.TemporaryFile(dir="/var/tmp") as file:
+    file.truncate(128 << 20)
+    mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)[::4096]
+"""
 
 
 def test_group_is_kept_while_its_owner_lives_whatever_its_process_id(tmp_path, monkeypatch):
@@ -47,6 +57,44 @@ def test_only_a_kill_for_the_own_limit_is_an_exceeded_cap(tmp_path, version, is_
     assert caps.is_out_of_memory("") == is_own_limit
 
 
+@requires_cgroups
+@pytest.mark.parametrize("is_own_limit", [False, True])
+def test_kill_after_page_cache_has_filled_the_cap_is_attributed_to_its_limit(is_own_limit):
+    def run_program(source):
+        return subprocess.run(
+            [sys.executable, "-S", "-c", source], preexec_fn=caps.enter
+        ).returncode
+
+    job = cgroups.get_own_cgroup().create_owned_child()
+    caps = CgroupCaps(job.create_child("worker-a"), cap_bytes := 64 << 20)
+    try:
+        assert run_program(FILL_PAGE_CACHE) == 0
+        assert (caps.cgroup.get_peak_memory_bytes() or cap_bytes) > cap_bytes - (1 << 20)
+        job.set_memory_cap(2 * cap_bytes if is_own_limit else cap_bytes // 2)
+        assert run_program(f"b'x' * {cap_bytes}") == -signal.SIGKILL
+        assert caps.cgroup.get_oom_kill_count()
+        assert caps.is_out_of_memory("") == is_own_limit
+    finally:
+        caps.release()
+        job.remove()
+
+
+@pytest.mark.parametrize(
+    ("delegated", "enabled"), [("memory pids", "+memory"), ("cpu memory", "+memory +cpu")]
+)
+def test_delegated_memory_controller_suffices_for_a_cgroup(
+    tmp_path, monkeypatch, delegated, enabled
+):
+    write_files(tmp_path, {"cgroup.controllers": delegated, "cgroup.procs": ""})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
+    child = cgroups.get_own_cgroup().create_child("worker-a")
+    assert (child.version, child.has_cpu_controller) == (2, "cpu" in delegated)
+    assert (tmp_path / "cgroup.subtree_control").read_text() == enabled
+    write_files(tmp_path, {"cgroup.controllers": "cpu pids"})
+    with pytest.raises(OSError, match="memory controller is not delegated"):
+        cgroups.get_own_cgroup()
+
+
 def test_memory_high_limits_a_budget_but_caps_no_worker(tmp_path, monkeypatch):
     (own := tmp_path / "service").mkdir()
     write_files(tmp_path, {"memory.max": "max", "memory.high": 400 << 20})
@@ -73,34 +121,48 @@ def test_pilots_and_commands_leave_what_other_processes_hold(
     write_files(tmp_path, {limit_name: 2 << 30, "memory.stat": statistics.format(3 << 28, 1 << 30)})
     monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {controller: tmp_path})
     monkeypatch.setattr("burstmesh.directory.memory_budget.read_resident_bytes", lambda _: 1 << 20)
-    assert pilot._read_available_bytes() == (512 << 20) - PILOT_BYTES
+    monkeypatch.setattr(memory_claims, "MACHINE_PATH", tmp_path / limit_name)
+    with contextlib.closing(MemoryClaim()) as claim:
+        assert claim.read_available_bytes() == 512 << 20
     assert get_command_memory_bytes() == 513 << 20
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="pilots that start together see none of each other's memory",
-)
-def test_pilots_that_start_together_divide_their_cgroup(tmp_path, monkeypatch):
-    write_files(tmp_path, {"memory.max": 2 << 30, "memory.stat": f"anon {2 * PILOT_BYTES}"})
-    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
-    assert pilot._read_available_bytes() + pilot._read_available_bytes() <= 2 << 30
+@pytest.mark.parametrize("is_cgroup", [False, True])
+def test_pilots_that_start_together_divide_their_limit(tmp_path, monkeypatch, is_cgroup):
+    write_files(tmp_path, {"memory.max": 1000, "memory.high": 1000, "memory.stat": "anon 100"})
+    directories = {"": tmp_path} if is_cgroup else {}
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: directories)
+    machine_path = tmp_path / ("absent" if is_cgroup else "memory.stat")
+    monkeypatch.setattr(memory_claims, "MACHINE_PATH", machine_path)
+    first, second, third = MemoryClaim(), MemoryClaim(), MemoryClaim()
+    free_bytes = first.read_available_bytes()
+    assert free_bytes == 900 or not is_cgroup
+    for claim, byte_count in ((first, 700), (first, 500), (second, 200)):
+        claim.set_claimed_bytes(byte_count)
+    available = [claim.read_available_bytes() for claim in (first, second, third)]
+    assert available == [free_bytes - 200, free_bytes - 500, free_bytes - 700]
+    write_files(tmp_path, {"memory.stat": "anon 600"})
+    with contextlib.closing(MemoryClaim()) as later:  # Used memory counts once.
+        assert later.read_available_bytes() == (300 if is_cgroup else free_bytes - 700)
+    first.close()
+    second.set_claimed_bytes(0)
+    assert third.read_available_bytes() == free_bytes
+    second.close()
+    third.close()
 
 
 @requires_cgroups
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="only the owner's launcher kills them"
-)
 def test_the_next_owner_kills_the_processes_of_a_dead_owners_workers():
     parent = cgroups.get_own_cgroup().create_owned_child()
     dead_owner = parent.create_owned_child()
     worker_cgroup = dead_owner.create_child("worker-a")
     child = subprocess.Popen(["sleep", "600"], preexec_fn=worker_cgroup.enter)
     try:
+        parent.create_owned_child().remove()
+        assert child.poll() is None
         dead_owner._locks.close()
         parent.create_owned_child().remove()
-        child.wait(2)
+        assert child.wait(30) == -signal.SIGKILL
     finally:
         child.kill()
         child.wait()

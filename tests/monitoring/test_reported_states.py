@@ -4,16 +4,23 @@ import json
 import os
 import signal
 import subprocess
+import time
+from unittest.mock import MagicMock
 
 import pytest
 
+from burstmesh.directory.startup import retry_disk_operation
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedReport
 from burstmesh.monitoring.link_meter import get_link_capacities
 from burstmesh.monitoring.metrics_server import serve_metrics
-from burstmesh.monitoring.monitor import MIN_STALL_S
-from burstmesh.monitoring.status import fetch_status
+from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
+from burstmesh.monitoring.status import PeerStartingError, fetch_status
 from burstmesh.monitoring.step_metrics import compute_typical_step_s
+from burstmesh.monitoring.step_recorder import StepRecorder
+from burstmesh.peer.process import run_peer
+from burstmesh.storage.files import WriteError
 from tests.monitoring.test_monitoring import fetch_url
 from tests.peer.test_approvals import approve_list
 from tests.support.deployment import reserve_address
@@ -36,11 +43,38 @@ def test_status_says_that_a_peer_is_starting(tmp_path):
     peer.start()
     try:
         wait_until(lambda: "is starting" in read_error())
-        assert all("is starting" in read_error() for _ in range(2))  # These find a full backlog.
+        peer.send_signal(signal.SIGSTOP)
+        assert all("is starting" in read_error() for _ in range(2))  # These get no reply.
     finally:
         peer.send_signal(signal.SIGKILL)
         peer.wait_for_exit()
     assert "no peer is running" in read_error()
+
+
+def test_status_names_the_disk_error_for_which_a_start_waits(tmp_path, monkeypatch):
+    def record_status():
+        with pytest.raises(PeerStartingError) as refusal:
+            fetch_status(tmp_path)
+        messages.append(str(refusal.value).partition("is starting: ")[2])
+
+    def write_file():
+        record_status()
+        if len(messages) == 1:
+            raise WriteError("cannot write a")
+
+    def open_peer(*_):
+        retry_disk_operation(write_file)
+        record_status()
+        raise InputError("opened")
+
+    messages = []
+    (tmp_path / "peer.toml").write_text('name = "a"\n')
+    monkeypatch.setattr("burstmesh.directory.sockets.HELD_SOCKET_TIMEOUT_S", 60)
+    monkeypatch.setattr("burstmesh.peer.process.OpenedPeer", open_peer)
+    with pytest.raises(InputError, match="opened"):
+        run_peer(tmp_path, None)
+    usual = "it opens its corpus and restores its state"
+    assert messages == [usual, "it waits for its disk: cannot write a", usual]
 
 
 def test_peer_that_waits_for_founders_serves_its_health(tmp_path):
@@ -82,6 +116,16 @@ def test_wait_for_a_majority_is_the_start_phase(tmp_path):
                 fetch_status(first.directory).latest_step.phase_seconds["start"]
                 >= MIN_STALL_S - 0.01
             )
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_step_that_waited_for_a_majority_has_no_latency(tmp_path, is_blocked):
+    recorder, start_time = StepRecorder(MagicMock(), tmp_path), time.monotonic()
+    for name in ("step_start", "gradient_complete"):
+        recorder.record_event(name, 1, {})
+    blocked_until = start_time + 60 * is_blocked
+    latency = recorder.split_latency(1, start_time, start_time, start_time + 61, blocked_until)
+    assert bool(latency) != is_blocked
 
 
 def test_stalls_do_not_count_in_the_time_remaining():
@@ -137,3 +181,39 @@ def test_committed_approval_is_not_listed_as_lapsed(tmp_path):
     with run_peers(peers, until_step=6):
         listing = run_cli("amend", third.directory, "--list").stdout
     assert "steps = 200" in listing and "lapsed" not in listing
+
+
+def test_restarted_peer_reports_no_end_that_a_majority_has_not_confirmed(tmp_path):
+    first, *others = peers = create_peers(tmp_path, [1, 0, 0], steps=2)
+    with run_peers(peers, until_step=2):
+        wait_until(lambda: fetch_status(first.directory).role != "recovering")
+    with run_peers([first], until_step=2):
+        wait_until(lambda: (s := first.get_status()) and s.seconds_since_commit > 2 * MIN_STALL_S)
+        assert fetch_status(first.directory).describe_state() == ("stalled: no majority", "error")
+        with run_peers(others, until_step=2):
+            wait_until(lambda: fetch_status(first.directory).state == "finished")
+        assert fetch_status(first.directory).state == "finished"
+
+
+def get_state_after_a_minute(durations_s, cause=None):
+    """Return the state of a peer with a majority and workers, after steps of `durations_s`."""
+    monitor = MagicMock(divergence=None, _committed_at=time.monotonic() - 60)
+    monitor._previous_duration_s, monitor._step_duration_s = [0, 0, *durations_s][-2:]
+    monitor._is_paused.return_value = monitor._is_blocked.return_value = False
+    monitor._compute_typical_step_s.return_value = compute_typical_step_s(durations_s)
+    node = monitor._node
+    node.is_finished, node.get_peers.return_value = False, {"a": MagicMock()}
+    node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
+    node.doubts.cross_check.list_disputed_kinds.return_value = ["canary"] * (cause == "canary")
+    node.amendments.is_fork_undecided = cause == "fork"
+    return Monitor._get_state(monitor)
+
+
+@pytest.mark.parametrize("cause", [None, "disk", "corpus", "canary", "fork"])
+def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
+    assert get_state_after_a_minute([], cause) == ("stalled" if cause else "training")
+
+
+def test_previous_stall_does_not_hide_the_next_one():
+    assert get_state_after_a_minute([1, 1, 1, 1, 3600]) == "stalled"
+    assert get_state_after_a_minute([1, 1, 1, 100, 100]) == "training"

@@ -61,6 +61,15 @@ def test_peer_and_plan_name_the_smallest_budget(peer_directory):
     assert "--peer-memory: invalid size" in error
 
 
+def test_planned_disk_space_holds_the_first_spill_file(peer_directory):
+    budget_bytes = find_smallest_budget(peer_directory)
+    options = ["--peer-memory", f"{budget_bytes >> 20}MiB", "--gflops", 1, "--json"]
+    planned_bytes = json.loads(run_cli("plan", peer_directory, *options).stdout)["disk"][
+        "spill_bytes"
+    ]
+    assert planned_bytes > memory.SLAB_BYTES
+
+
 def test_the_smallest_budget_covers_an_amended_context_length(tmp_path):
     amendments = [{"from_step": 2, "model": {"context_length": 2048}}]
     run_path = write_run(tmp_path, model={"family": "llama"}, amendments=amendments)
@@ -86,6 +95,18 @@ def test_a_small_model_needs_no_room_for_windows(peer_directory, monkeypatch):
     assert sizing.budget_bytes == sizing.memory.min_budget_bytes
     with pytest.raises(InputError, match="for the peer and 40 local workers"):
         OpenedPeer(peer_directory, PeerOptions(workers=40))
+
+
+def test_a_small_models_limit_holds_the_activations_of_its_verifier(tmp_path, monkeypatch):
+    run_path = write_run(tmp_path, model={"family": "llama", "width": 64, "context_length": 16384})
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    sizing = OpenedPeer(directory := tmp_path / "mesh/a", PeerOptions(workers=4)).budget.sizing
+    memory = sizing.memory
+    assert memory.total_bytes - memory.reserved_bytes < memory_budget.MIN_WINDOW_BYTES // 2
+    limit_bytes = memory.total_bytes + 3 * memory.verifier_bytes  # Four workers, and no verifier.
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
+    with pytest.raises(InputError, match="for the peer and 4 local workers"):
+        OpenedPeer(directory, PeerOptions(workers=4))
 
 
 def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypatch):
