@@ -99,6 +99,14 @@ def test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch(small_nor
     assert max(errors[31 + delay :]) < 0.06
 
 
+@pytest.mark.parametrize("delay", [0, 1])
+def test_small_gradients_between_clipped_steps_have_their_norm(delay):
+    state, random = create_state(gradient_delay=delay), np.random.default_rng(0)
+    norms = [3, 3, 0.02] * 10
+    updates = [apply_gradient(state, create_gradient(random, norm)).update for norm in norms]
+    assert [update.gradient_norm for update in updates[15:]] == pytest.approx(norms[15:], rel=0.03)
+
+
 @pytest.mark.parametrize("previous_norm", [0.0, 0.5, 5.0])
 def test_direction_of_a_huge_gradient_is_bounded(previous_norm):
     state, random = create_state(learning_rate=1.0), np.random.default_rng(0)

@@ -66,7 +66,11 @@ class Update:
     """The factor by which clipping multiplies the gradient."""
     clip_factor: float
     """The next state's `clip_factor`, which divides the quantum: `gradient_scale`, with its
-    decrease limited by `_get_min_clip_factor`. After a drop of the norm it is that drop."""
+    decrease limited by `_get_min_clip_factor`. After a drop of the norm it is that drop.
+
+    Muon's directions take a value below 1 to mean that the step was clipped, so a clipped step of
+    Muon negates any other value. The quantum uses the absolute value.
+    """
     coefficients: Floats
     """The fields of `Coefficients` in kernels/c/numerics.h."""
     muon_coefficients: Floats
@@ -98,11 +102,13 @@ def plan_update(
     run = state.run.get_settings(step)
     gradient_norm = math.sqrt(math.fsum(square_sums))
     gradient_scale = min(1.0, run.optimizer.clip_norm / (gradient_norm + 1e-6))
-    clip_factor = max(gradient_scale, _get_min_clip_factor(state, gradient_scale))
+    clip_factor = max(gradient_scale, _get_min_clip_factor(state))
     if run.numerics_version >= 6 and gradient_norm and not is_partial:
         drop = min(_compute_expected_norm(state) / gradient_norm, MAX_GRADIENT_DROP)
         if drop > MIN_GRADIENT_DROP * gradient_scale:
             clip_factor = max(clip_factor, drop)
+    if run.optimizer.name == "muon" and gradient_scale < 1 <= clip_factor:
+        clip_factor = -clip_factor
     learning_rate = get_learning_rate(state.run, step)
     beta1, beta2 = run.optimizer.betas
     decay = 1 - learning_rate * run.optimizer.weight_decay
@@ -182,18 +188,15 @@ def _compute_expected_norm(state: TrainingState) -> float:
     square_sum = math.fsum(map(math.ldexp, counts.tolist(), (2 * e for e in exponents)))
     sequence_count = state.run.get_settings(state.step).batch.sequences
     root = math.sqrt(square_sum * BLOCK_SIZE * sequence_count)
-    return root * DEFAULT_RESOLUTION * state.clip_factor
+    return root * DEFAULT_RESOLUTION * abs(state.clip_factor)
 
 
-def _get_min_clip_factor(state: TrainingState, gradient_scale: float) -> float:
-    is_muon = state.run.optimizer.name == "muon"
-    if state.clip_factor > 1:
-        if is_muon and gradient_scale < 1:  # Directions take a factor below 1 for a clipped step.
-            return MUON_CLIP_FACTOR_DECAY
-        return max(1.0, state.clip_factor * GRADIENT_DROP_DECAY)
-    if not is_muon:
-        return state.clip_factor * CLIP_FACTOR_DECAYS[state.run.numerics_version]
-    return state.clip_factor * MUON_CLIP_FACTOR_DECAY if state.step else MIN_FIRST_MUON_CLIP_FACTOR
+def _get_min_clip_factor(state: TrainingState) -> float:
+    if (factor := abs(state.clip_factor)) > 1:
+        return max(1.0, factor * GRADIENT_DROP_DECAY)
+    if state.run.optimizer.name != "muon":
+        return factor * CLIP_FACTOR_DECAYS[state.run.numerics_version]
+    return factor * MUON_CLIP_FACTOR_DECAY if state.step else MIN_FIRST_MUON_CLIP_FACTOR
 
 
 def _update_chunk(

@@ -68,7 +68,7 @@ def create_quantum_rule(run: RunConfig, step: int, clip_factor: float, eps: floa
     The batch size is that of `step`, so that no state depends on a later amendment.
     """
     root_scale = 1.0
-    quantum_scale = 1.0 / (math.sqrt(run.get_settings(step).batch.sequences) * clip_factor)
+    quantum_scale = 1.0 / (math.sqrt(run.get_settings(step).batch.sequences) * abs(clip_factor))
     if run.precision == "full":
         quantum_scale /= FULL_PRECISION_FACTOR
     if step > 0:
