@@ -8,6 +8,7 @@ import pytest
 
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.files import DiskDirectory
 
 
@@ -34,3 +35,20 @@ def test_write_without_permission_is_repeated(tmp_path, monkeypatch, error_numbe
 def test_write_into_a_deleted_directory_ends_the_peer(tmp_path, monkeypatch):
     with pytest.raises(InputError, match="No such file"):
         submit_failing_write(tmp_path, monkeypatch, errno.ENOENT, Mock())
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_snapshot_without_permission_is_repeated_or_skipped(is_permanent):
+    runtime, store, disk, on_done = Mock(), Mock(), Mock(), Mock()
+    store.gradients.list_steps.return_value = store.log.list_lost_steps.return_value = []
+    store.log.member_changes, runtime.get_time.return_value = [], 0.0
+    retention = Retention(runtime, store, Mock(snapshot_step=0, head=Mock(step=0)), 10)
+    if is_permanent:
+        retention.write_permanent_snapshot(Mock(), Mock(step=1), disk, on_done)
+    else:
+        retention.write_snapshot(Mock(), Mock(step=1), on_done)
+    error = InputError("cannot write partial-snapshot-1")
+    error.__cause__ = PermissionError()
+    runtime.submit.call_args.args[3](error)
+    assert disk.submit.called == retention.is_reading_state == is_permanent
+    assert on_done.called != is_permanent

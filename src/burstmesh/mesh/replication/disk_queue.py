@@ -68,13 +68,17 @@ class DiskQueue:
             self._start_batch()
 
 
+def is_permission_error(error: Exception) -> bool:
+    """A start is refused without permission. A running peer has had it, so it may return."""
+    return isinstance(error.__cause__, PermissionError)
+
+
 def _run_writes(writes: list[Callable[[], None]]) -> tuple[int, Exception | None]:
     for index, write in enumerate(writes):
         try:
             write()
         except (WriteError, InputError) as error:
-            # A start is refused without permission. A running peer has had it, so it may return.
-            if not (is_retryable_error(error) or isinstance(error.__cause__, PermissionError)):
+            if not (is_retryable_error(error) or is_permission_error(error)):
                 raise
             return index, error
     return len(writes), None

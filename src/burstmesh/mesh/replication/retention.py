@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 
 from burstmesh.errors import InputError
-from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.mesh.replication.disk_queue import DiskQueue, is_permission_error
 from burstmesh.runtime import Runtime
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.snapshots import CorruptSnapshotError, SnapshotHeader
@@ -168,7 +168,7 @@ class Retention:
             on_done(mismatch)
 
         def repeat_write(error: Exception) -> None:
-            if not isinstance(error, WriteError):
+            if not (isinstance(error, WriteError) or is_permission_error(error)):
                 raise error
             self._is_snapshot_queued = True
             disk.submit(write_file, release_state)
@@ -203,7 +203,8 @@ class Retention:
             self._add_snapshot(header.step)
 
         def abandon_snapshot(error: Exception) -> None:
-            if not isinstance(error, WriteError | CorruptSnapshotError):
+            is_write_error = isinstance(error, WriteError) or is_permission_error(error)
+            if not (is_write_error or isinstance(error, CorruptSnapshotError)):
                 raise error
             logger.warning("skipping the snapshot of step %d: %s", header.step, error)
             remove_file = partial(snapshots.remove_partial, header.step)
