@@ -7,6 +7,8 @@
   malformed. All other text gets today's checks alone. The tokens still come from the one encoder, and must equal the recorded hashes.
 - **Failed attempt.** A filter that omitted the conversations which the parts lack lost [added inputs](resumed-chats-omit-added-input.md) and [repaired records](finished-chats-omit-repaired-records.md).
 - **Check.** The frozen checks gave the verdicts of 4aa466f6 for 15 records with each of 221 real templates: 2,713 accepted and 602 skipped.
+- **Second fix.** Another tester (a model) found that those checks got decoded items of `tools`, which version 4 left as JSON strings. They now get
+  the strings: `test_record_whose_tools_version_4_did_not_decode_stays_skipped`.
 - **Cost.** 160 lines, and further renderings of those parts; not measured.
 - **Test.** `test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt`, `test_unfinished_chats_lack_only_the_skipped_records_of_their_stored_parts`,
   `test_skipped_record_that_has_been_repaired_is_not_omitted`. Their corpora are from 4aa466f6. The first had inserted a record that 4aa466f6 accepts, and must not pass with that.

@@ -10,8 +10,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.data import prepare_batches
+from burstmesh.data.chat_records import RecordError
+from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import list_files
 from burstmesh.data.prepare import prepare_corpus, prepare_share
 from burstmesh.data.prepare_inputs import list_inputs
@@ -192,6 +195,22 @@ def test_unfinished_chats_lack_only_the_skipped_records_of_their_stored_parts(mo
         state = repeat_command("skipped", skips_malformed=True)
         assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 1]
         assert state.groups[0].skipped_record_count == 2
+
+
+def test_record_whose_tools_version_4_did_not_decode_stays_skipped():
+    Path("tools.jinja").write_text(
+        "{% for tool in tools %}{{ tool['function']['name'] }}{% endfor %}"
+        "{% for m in messages %}{{ m.role }}:{{ m.content }}{{ eos_token }}{% endfor %}"
+        "{{ 'assistant:' if add_generation_prompt }}"
+    )
+    options = parse_prepare_state(Path("chats/prepare.json").read_bytes(), "").options
+    renderer = ChatRenderer(replace(options, chat_template="./tools.jinja"))
+    tool, record = {"function": {"name": "f"}}, json.loads(read_greeting())
+    assert renderer.render_record(record | {"tools": [json.dumps(tool)]})
+    renderer.applies_version_4_checks = True
+    assert renderer.render_record(record | {"tools": [tool]})
+    with pytest.raises(RecordError, match="earlier release"):
+        renderer.render_record(record | {"tools": [json.dumps(tool)]})
 
 
 def test_skipped_record_that_has_been_repaired_is_not_omitted():

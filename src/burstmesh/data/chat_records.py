@@ -220,15 +220,21 @@ def _parse_call(value: object, subject: str) -> dict[str, Any]:
     return call | {"arguments": "{}"} if arguments == "" else call
 
 
-def _parse_variables(record: dict[str, Any]) -> dict[str, Any]:
-    functions = record.get("functions")
-    if functions and functions not in EMPTY_JSON_VALUES and not record.get("tools"):
-        raise RecordError("templates do not receive the field 'functions'; convert it to 'tools'")
+def read_variables(record: dict[str, Any]) -> dict[str, Any]:
+    """Return the template variables without decoding their items, as prepare format 4 did."""
     variables: dict[str, Any] = {}
     for name, kind in (("chat_template_kwargs", dict), ("tools", list), ("documents", list)):
         if value := record.get(name):
             value = _decode_json(value, kind, f"field {name!r}")
             variables |= value if isinstance(value, dict) else {name: value}
+    return variables
+
+
+def _parse_variables(record: dict[str, Any]) -> dict[str, Any]:
+    functions = record.get("functions")
+    if functions and functions not in EMPTY_JSON_VALUES and not record.get("tools"):
+        raise RecordError("templates do not receive the field 'functions'; convert it to 'tools'")
+    variables = read_variables(record)
     for name in ("tools", "documents"):
         if items := variables.get(name):
             items = _decode_json(items, list, f"field {name!r}")

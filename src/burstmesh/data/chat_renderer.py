@@ -28,6 +28,7 @@ from burstmesh.data.chat_records import (
     RecordError,
     iterate_message_forms,
     parse_conversation,
+    read_variables,
 )
 from burstmesh.data.chat_template import GENERATION_VARIABLE, ChatTemplate, read_chat_template
 from burstmesh.data.passages import Passage
@@ -162,7 +163,7 @@ class ChatRenderer:
 
     def _check_version_4_record(self, record: dict[str, Any], chat: Conversation) -> None:
         messages, variables = map_strings(
-            [restore_messages(record, self._options.field, chat), chat.variables],
+            [restore_messages(record, self._options.field, chat), read_variables(record)],
             lambda text: self._escape_text(_normalize_text(text)),
         )
         chat = chat._replace(messages=messages, variables=variables)
