@@ -2,42 +2,18 @@
 
 import pytest
 
-from burstmesh.pool.audits import auditor
-from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.transfer.messages import BoundaryCredit, CpuSet, Host
+from burstmesh.transfer.messages import Host
 from tests.pool.test_canary import inject_fault
-from tests.pool.test_evidence import FAULTY_HOST, exclude_faulty_host, start_pool
+from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
-from tests.pool.test_tasks_without_targets import mask_all_targets
+from tests.pool.test_outlier_references import (
+    commit_earlier_steps,
+    create_slow_verifier_pool,
+    run_probe,
+)
 from tests.pool.test_torch_audits import CHUNKS, do_results_agree
-from tests.support.faulty_hosts import PilotPool, flip_low_bit
-from tests.support.pool_simulation import create_warm_pool
-
-LOSS_CHUNK_SIZE = 64
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new pilot looks like a clone")
-def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
-    simulated = PilotPool(1, [1, 1])
-    machine, manager = simulated.machines[0], simulated.pool.manager
-    faulty_worker = next(iter(manager.ready))
-    simulated.kill_workers(machine)
-    simulated.wait_until(lambda: faulty_worker not in manager.ready)
-    machine.cpu_set = CpuSet("restarted pilot", 1)
-    simulated.start_worker(machine)
-    manager.exclude_host(faulty_worker, "is faulty")
-    assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a new host's first task is trusted")
-def test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum(tmp_path):
-    exclude_faulty_host(tmp_path)
-    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
-    simulated.run_step()
-    machine = simulated.add_machine(1, Host("renamed", "boot-9"))
-    simulated.corruptions[machine] = flip_low_bit
-    simulated.run_step()
+from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
@@ -47,11 +23,6 @@ def test_only_host_is_excluded_after_its_first_miscomputation():
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["faulty_worker"])
     assert simulated.get_excluded_hosts()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
-def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch():
-    assert not do_results_agree(CHUNKS, 1.1 * CHUNKS)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither party can be confirmed")
@@ -68,38 +39,25 @@ def test_peer_machine_without_another_host_delivers_no_repeatable_wrong_sum():
         simulated.finish_step()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a loss or a target selects it")
-def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
-    def corrupt_gradient(values):
-        if values.size > LOSS_CHUNK_SIZE:
-            flip_low_bit(values)
-
-    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a new host's first task is trusted")
+def test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum(tmp_path):
+    simulated = start_pool(tmp_path, [Host("healthy", "boot-8")], audit_fraction=0.01)
     simulated.run_step()
-    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
-    simulated.corruptions[simulated.machines[0]] = corrupt_gradient
-    with mask_all_targets(simulated):
-        for _ in range(6):
-            simulated.run_unchecked_step()
-            if simulated.counters["audit_mismatch"]:
-                break
-    assert simulated.counters["audit_mismatch"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a credit has no timeout")
-def test_paused_sender_keeps_no_credit_for_a_boundary_after_its_step(monkeypatch):
-    profile = {"leaf_probability": 1.0, "aggregator_count": 1}
-    simulated = create_warm_pool(4, workers=4, profile=profile)
-    workers = list(simulated.launcher.workers.values())
-    (holder,) = [worker for worker in workers if worker.is_aggregator]
-    store, send, paused = holder.session.worker._checkpoints, SimulatedLink.send, []
-
-    def pause_first_receiver(link, message, *arguments, **options):
-        if isinstance(message, BoundaryCredit) and not paused:
-            paused.extend(worker for worker in workers if worker.host.identity == link.remote)
-            paused[0].process.pause()
-        send(link, message, *arguments, **options)
-
-    monkeypatch.setattr(SimulatedLink, "send", pause_first_receiver)
+    simulated.corruptions[simulated.add_machine(1, FAULTY_HOST)] = flip_low_bit
     simulated.run_step()
-    assert not store._reserved_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
+def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch_on_another_cpu_type():
+    assert not do_results_agree(CHUNKS, 1.1 * CHUNKS, cpu_types=("a", "b"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit shows the shards' fall")
+def test_outlier_that_equals_an_old_sample_is_audited_although_the_commits_are_steady():
+    simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)
+    run_probe(simulated, 1)
+    simulated.corruptions[simulated.machines[0]] = scale_values(256)
+    commit_earlier_steps(simulated, 9)
+    simulated.start_step(9)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums

@@ -3,12 +3,15 @@
 import contextlib
 
 import numpy as np
+from msgspec.structs import replace
 
 from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row, has_targets
 from burstmesh.pool.audits import auditor
 from tests.pool.test_evidence import HEALTHY_HOSTS
 from tests.pool.test_faulty_peer_machine import start_tied_pool
-from tests.support.faulty_hosts import PilotPool
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
+
+LOSS_CHUNK_SIZE = 64
 
 
 @contextlib.contextmanager
@@ -90,3 +93,36 @@ def test_the_only_task_with_targets_is_audited_in_the_first_step(monkeypatch):
     monkeypatch.setattr(auditor, "has_targets", lambda rows, _: rows[-1, 1] == 2)
     simulated.run_step()
     assert simulated.counters["verification"] or simulated.counters["audit"]
+
+
+def test_nonzero_gradient_of_a_task_without_targets_is_sampled(monkeypatch):
+    def corrupt_gradient(values):
+        if values.size > LOSS_CHUNK_SIZE:
+            flip_low_bit(values)
+
+    simulated = PilotPool(1, [1], audit_fraction=0.5, has_earlier_norms=True)
+    simulated.run_step()
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    simulated.corruptions[simulated.machines[0]] = corrupt_gradient
+    with mask_all_targets(simulated):
+        for _ in range(6):
+            simulated.run_unchecked_step()
+            if simulated.counters["audit_mismatch"]:
+                break
+    assert simulated.counters["audit_mismatch"]
+
+
+def test_the_auxiliary_gradient_of_a_custom_model_is_audited_only_in_its_hosts_turn(monkeypatch):
+    simulated = PilotPool(1, [1], audit_fraction=0.25, has_earlier_norms=True)
+    model, context = simulated.scaled_model, simulated.pool.context
+    simulated.run_step()
+    context.model = replace(context.model, family="custom")
+    context.run = replace(context.run, model=context.model)
+    monkeypatch.setattr(auditor, "has_targets", lambda *_: False)
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda run, step, chunk, *arguments: (
+        compute_sum(run, step, chunk, *arguments) * bool(chunk.index)
+    )
+    for count in [1, 1, 1, 1, 1, 2]:  # The first step with another model has no reference.
+        simulated.run_step()
+        assert simulated.counters["verification"] == count

@@ -42,6 +42,7 @@ from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import StepId
+from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
@@ -217,6 +218,9 @@ class Pool:
         self.manager.ledger.readmit_host(name)
         self._reconcile_soon()
 
+    def handle_commit(self, record: StepRecord) -> None:
+        self._audits.norms.add_commit(record)
+
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""
         self.context.run = run
@@ -240,6 +244,10 @@ class Pool:
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         worker = self.manager.connected.get(link)
+        if isinstance(message, messages.Report) and (
+            message.has_lost_claim or message.requested_weights
+        ):
+            self._check_claim(message.generation)
         match message:
             case _ if link is self._verifier.link:
                 self._verifier.handle_message(link, message)
@@ -273,6 +281,12 @@ class Pool:
         if worker := self.manager.connected.get(link):
             self.usage.sample_cores()
             self.manager.handle_loss(worker)
+
+    def _check_claim(self, generation: int) -> None:
+        if self._publisher.is_claim_corrupt(generation):
+            self._handle_peer_fault(
+                "the claim number has changed in the pool's copy of the weights"
+            )
 
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()

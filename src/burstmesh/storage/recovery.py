@@ -24,7 +24,7 @@ from burstmesh.storage.log import (
     finish_replacements,
     rewrite_last_append,
 )
-from burstmesh.storage.log_entries import LogEntry, StoredData, get_record_hash, scan_entries
+from burstmesh.storage.log_entries import StoredData, get_record_hash, scan_entries
 from burstmesh.storage.lone_member import LostStepError, find_voted_entry, has_other_members
 from burstmesh.storage.snapshots import CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
@@ -67,7 +67,12 @@ def recover_store(
         )
 
     try:
-        claim_directory(directory, identity, keeps_format=(member_count or 1) > 1)
+        claim_directory(
+            directory,
+            identity,
+            keeps_format=(member_count or 1) > 1,
+            is_reference=member_count is None,
+        )
         finish_replacements(directory)
         rewrite_last_append(directory)
         for name in VOTE_FILE_NAMES:
@@ -197,6 +202,7 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
     for name in names:
         later_entries, parent_hash = [], log.head.record_hash
         for entry, _, _ in scan_entries(directory, name):
+            log.fork_tag.check_tag(name, entry.fork_id)
             if entry.record.parent_hash == parent_hash:
                 later_entries.append(entry)
                 parent_hash = get_record_hash(entry.record)
@@ -214,17 +220,13 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
-    if can_fetch and max(unlogged_steps, default=0) > log.head.step + 1:
-        vote = read_stored_vote_state(directory)
-        # If one is beyond the vote too, a backup was restored beside those snapshots. Logging them
-        # would turn the steps before them into lost records, which perhaps no member has.
-        known_step = max(vote.committed_step, log.head.step)
-        if vote.promised is not None and max(unlogged_steps) > known_step + 1:
-            unlogged_steps = [step for step in unlogged_steps if step <= log.head.step + 1]
-    if can_fetch:  # A corrupt one may be of steps that an earlier release has discarded.
+    if can_fetch:
+        last_step = _find_last_loggable_step(store, directory, max(unlogged_steps, default=0))
+        unlogged_steps = [step for step in unlogged_steps if step <= last_step]
+        # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
     entries = [
-        LogEntry(entry.record, entry.committed_at, entry.stored_data)
+        entry
         for entry in map(snapshots.read_log_entry, unlogged_steps)
         if entry and not store.is_foreign_entry(entry)
     ]
@@ -240,6 +242,21 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
                 "move it out of the data directory",
                 step,
             )
+
+
+def _find_last_loggable_step(store: Store, directory: Directory, snapshot_step: int) -> int:
+    """Return the last step whose snapshot a member of several may take for committed.
+
+    A backup may have been restored beside later snapshots, up to `snapshot_step`. The mesh may
+    decide their steps differently, and perhaps no member has the records before them.
+    """
+    if snapshot_step <= (head_step := store.log.head.step):
+        return head_step
+    vote = read_stored_vote_state(directory)
+    known_step = snapshot_step if vote.promised is None else max(vote.committed_step, head_step)
+    has_unpruned_gradient = any(step <= head_step for step in store.gradients.list_steps())
+    is_restored = has_unpruned_gradient or snapshot_step > known_step + 1
+    return min(known_step, head_step + 1) if is_restored else known_step
 
 
 def _complete_snapshots(store: Store) -> None:

@@ -212,8 +212,11 @@ class Auditor:
             self._choose_samples(assignment)
         if assignment.incomplete:
             return
+        needs_targets = self._context.run.model.family != "custom"  # It has no auxiliary loss.
         for audit in state.audits.values():
             audit.original.is_complete = True
+            if needs_targets and audit.terms.gradient_norm and not self._is_worth_sampling(audit):
+                audit.reason = "it has a gradient, but neither a loss nor a target"
         state.update_outliers(state.audits.values())
         if state.lacks_reference:
             for get_norm in _WHOLE_NORM_GETTERS:
@@ -229,7 +232,8 @@ class Auditor:
                 task = attempt.task
                 audit = self._open[task.assignment].audits[task.indices]
                 self._context.counters["audit_result"] += 1
-                if audit.add_repeated_term(role_id, worker, message.gradient_index, Term(*fields)):
+                index, term = message.gradient_index, Term(*fields)
+                if audit.add_repeated_term(role_id, worker, index, term, worker.cpu_type):
                     task.restrict_chunks(0)
                     self._remove_task(audit)
                 return audit
@@ -277,6 +281,9 @@ class Auditor:
             elif verdict:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
+            elif is_open and audit.is_undecidable:
+                audit.is_decided = audit.assignment.is_rejected = True
+                self._shared.ties.add_undecided_audit(audit)
         # A disputed sample stops the pool, and no worker could take over from a failing verifier.
         sample = self._shared.sample
         if sample and (sample.is_decided or (sample.is_disputed and self._verifier.last_error)):
@@ -334,7 +341,8 @@ class Auditor:
         (table, audits), norms = state.tables[key], terms["norm"].tolist()
         table.add_row(gradient_index, terms)
         machine_ids = (attempt.worker.machine_id for attempt in table.attempts)
-        state.norms.add_chunk(gradient_index, zip(machine_ids, norms, strict=True))
+        median_norms = terms["median_norm"].tolist()
+        state.norms.add_chunk(gradient_index, zip(machine_ids, median_norms, strict=True))
         max_norm = state.norms.get_limit(self._list_comparable_chunks(gradient_index))
         for audit, norm in zip(audits, norms, strict=True):
             audit.is_outlier |= norm > max_norm
@@ -486,21 +494,35 @@ class Auditor:
             return
         limit = int(self._weights.has_all_chunks and not self._shared.sample)
         for audit in self._shared.rotation.choose_samples(
-            audits, assignment.step, shard_count, limit
+            audits, assignment.step, shard_count, limit, self._list_local_audits(audits)
         ):
             if not self._find_reason(audit):
                 self._start_sample(audit)
 
+    def _list_local_audits(self, audits: Iterable[Audit]) -> list[Audit]:
+        """Return those of the peer's machine, if a remote host can audit it once it is overdue.
+
+        The verifier may share its fault.
+        """
+        is_local = self._manager.is_on_peer_machine
+        local = [a for a in audits if a.is_training and all(map(is_local, a.workers))]
+        if not local:
+            return []
+        workers = self._scheduler.create_eligibility().iterate_workers(local[0].workers)
+        return [] if all(map(is_local, workers)) else local
+
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
         """Require one audit of each overdue machine. It can begin together with its attempt."""
         context, audits = self._context, self._open[assignment].audits.values()
-        if context.config.audit_fraction in (0, 1) or context.run.model.family == "custom":
+        if context.config.audit_fraction in (0, 1):
             return
         has_totals = assignment.incomplete != assignment.gradient_indices
         machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
-        turn_steps = self._shared.rotation.get_turn_steps(machine_count, len(assignment.indices))
+        rotation, shard_count = self._shared.rotation, len(assignment.indices)
         chosen: dict[str, Audit] = {}
-        for audit in sorted(audits, key=lambda audit: (not audit.is_overdue, len(audit.workers))):
+        for audit in sorted(
+            audits, key=lambda audit: (not audit.is_overdue, rotation.get_priority(audit))
+        ):
             audit.is_overdue = False
             if not audit.is_training or (has_totals and not audit.terms):
                 continue
@@ -508,10 +530,16 @@ class Auditor:
             worker = terms.get_lineage(next(iter(terms)))[0] if terms else list(audit.workers)[-1]
             if (
                 worker.machine_id not in chosen
-                and self._shared.rotation.count_unsampled_steps(worker, audit) > turn_steps
-                and self._has_targets(audit)
+                and rotation.is_overdue(worker, audit, machine_count, shard_count)
+                and (self._has_targets(audit) or terms.gradient_norm)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True
+            elif len(audit.workers) > 1:  # Such a machine may have continued another one's task.
+                others = (other for other in audit.workers if other.machine_id not in chosen)
+                is_due = any(
+                    rotation.is_overdue(w, audit, machine_count, shard_count) for w in others
+                )
+                audit.is_overdue = is_due and self._has_targets(audit)
 
     def _is_worth_sampling(self, audit: Audit) -> bool:
         """A task without targets confirms nothing. Zeros may be wrong, so its tokens decide."""
@@ -594,6 +622,8 @@ class Auditor:
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
+                if audit is self._shared.sample:
+                    self._shared.rotation.add_sample_verdict(audit, _is_recurring(audit))
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
 
