@@ -18,3 +18,5 @@
   begin are decoded. That costs another read of the corpus, if its tokenizer lacks such words. With SmolLM2's tokenizer on Python source, a CPU second
   searched 39 million tokens for four tags and 86 million for one word, but decoded 2.5 million.
   `test_corpus_that_spells_an_added_word_after_its_sample_is_refused`, `test_word_search_finds_what_the_decoded_text_has`.
+- **Regression:** A word of only whitespace or `#` matched every token, so another tester (a model) waited over 30 s for 10 million tokens. Only tokens that can be
+  part of such a run are now decoded, and the same start took 1.6 s: `test_search_for_a_blank_word_decodes_no_ordinary_text`.

@@ -3,6 +3,8 @@
 import json
 import random
 from contextlib import nullcontext
+from itertools import product
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -200,3 +202,18 @@ def test_word_search_finds_what_the_decoded_text_has(is_byte_level):
         results.add(is_present := word in tokenizer.decode(ids))
         assert bool(WordSearch(tokenizer, [word]).find_word(np.array(ids))) == is_present
     assert results == {False, True}
+    for word, _ in product(["  ", "   ", "##", "# ", " #"], range(30)):
+        ids = tokenizer.encode("".join(generator.choices("ab  #", k=9))).ids
+        is_present = word in tokenizer.decode(ids)
+        assert bool(WordSearch(tokenizer, [word]).find_word(np.array(ids))) == is_present
+
+
+@pytest.mark.parametrize("word", ["\t\t", "\n\n", "    ", "##"])
+def test_search_for_a_blank_word_decodes_no_ordinary_text(word):
+    text = "The barge left the quay. " * 20
+    tokenizer = Mock(wraps=train_tokenizer([text], 300))
+    search = WordSearch(tokenizer, [word])
+    tokenizer.decode_batch.reset_mock()
+    assert not search.find_word(np.array(tokenizer.encode(text.strip()).ids))
+    assert not tokenizer.decode_batch.called
+    assert search.find_word(np.array(tokenizer.encode(text + word + text).ids)) == word

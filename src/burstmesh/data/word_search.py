@@ -8,8 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-_DECODER_CHARACTERS = re.compile(r"[\s#]|</w>")
+_DECODER_CHARACTERS = re.compile(r"[ #]|</w>")
 """Decoders add or remove these depending on the adjacent tokens."""
+_BLANK_TEXT = re.compile(r"  |#|</w>| $|^$")
+"""In a token's repeated text, it shows that the token may join a run of those characters."""
 _BATCH_WINDOWS = 4096
 
 
@@ -21,9 +23,11 @@ class WordSearch:
         self.max_token_count = max(len(word.encode()) for word in words) + 2
         """Of a match, with a token of context on either side."""
         cores = {_DECODER_CHARACTERS.sub("", word) for word in words}
+        if has_blank_words := "" in cores and " " not in words:
+            cores.remove("")  # It would match every token.
         prefixes = {core[:stop] for core in cores for stop in range(1, len(core) + 1)}
         suffixes = {core[start:] for core in cores for start in range(len(core))}
-        joined, pattern = "\n".join(cores), re.compile("|".join(map(re.escape, cores)))
+        joined, pattern = "\n".join(cores), re.compile("|".join([*map(re.escape, cores), "(?!)"]))
 
         def classify_token(text: str) -> tuple[bool, bool, bool]:
             core = _DECODER_CHARACTERS.sub("", text)
@@ -40,6 +44,9 @@ class WordSearch:
         # The last row is for the ids that the tokenizer lacks.
         flags = np.array([*map(classify_token, texts), (False, False, True)])
         self._contains, self._may_begin, self._may_continue = flags.T.copy()
+        if has_blank_words:  # A decoder strips the spaces of the first token only.
+            texts = tokenizer.decode_batch([2 * item for item in ids], skip_special_tokens=False)
+            self._contains[:-1] |= [bool(_BLANK_TEXT.search(text)) for text in texts]
 
     def find_word(self, ids: NDArray[Any]) -> str | None:
         is_candidate = self._may_begin.take(ids, mode="clip")
