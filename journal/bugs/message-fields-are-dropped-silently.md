@@ -8,6 +8,8 @@
   which the error spells out, admits any other. `--skip-malformed` does not apply, since it would drop every record that has an annotation.
 - **Failed attempt.** A warning, which still lost the text. It also removed a field from all messages at once, and so missed one that the template prints
   only for one role, or only in part.
+- **Regression.** Another tester (a model) noticed that `extra_content` and `function_signature` counted as metadata, so their text was dropped without even the
+  former warning. Only signatures of reasoning are now exempt, also within `extra_content`: `test_text_under_a_name_that_resembles_metadata_is_refused`.
 - **Cost.** A data set with an unusual annotation needs the option, also to continue an earlier corpus. One more rendering of a record for each
   such string that the template prints. Speed is not measured.
 - **Test.** `test_lost_or_misplaced_text_is_refused`, `test_reasoning_may_be_repeated_in_other_fields`, `test_omitted_text_of_an_unknown_field_is_refused`,

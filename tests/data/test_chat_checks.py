@@ -191,6 +191,18 @@ def test_call_may_have_metadata_and_repeat_its_arguments(arguments):
     assert targets == f"get_tide{json.dumps(decoded)}<|end|>" * 2
 
 
+@pytest.mark.parametrize("is_in_call", [False, True])
+@pytest.mark.parametrize("key", ["extra_content", "function_signature"])
+def test_text_under_a_name_that_resembles_metadata_is_refused(key, is_in_call):
+    answer = create_call(ARGUMENTS, "")
+    owner = answer["tool_calls"][0] if is_in_call else answer
+    owner["extra_content"] = {"google": {"thought_signature": "Cvc"}}
+    prepare_records([{"messages": [QUESTION, answer]}], JSON_CALLS, output="accepted")
+    owner[key] = "def read_gauge(port)"
+    with pytest.raises(InputError, match=rf"--allow-omitted \S*{key}"):
+        prepare_records([{"messages": [QUESTION, answer]}], JSON_CALLS)
+
+
 @pytest.mark.parametrize("details", [DETAILS, json.dumps(DETAILS)])
 def test_reasoning_may_be_repeated_in_other_fields(details):
     answer = ANSWER | {

@@ -170,6 +170,16 @@ def test_chats_with_wrong_tokens_are_refused_and_kept(is_finished):
 
 
 @pytest.mark.parametrize("name", ["skipped", "skipped-trained"])
+def test_intact_chats_with_a_record_that_version_4_skipped_are_extended(name):
+    shutil.copy("skipped.jsonl", "added.jsonl")
+    expected = read_files(name)
+    del expected["prepare.json"]
+    state = repeat_command(name, "added.jsonl", skips_malformed=True)
+    assert expected.items() <= read_files(name).items()
+    assert [sum(part.conversation_counts.values()) for part in state.parts] == [2, 5]
+
+
+@pytest.mark.parametrize("name", ["skipped", "skipped-trained"])
 def test_chats_with_a_record_that_version_4_skipped_are_extended_and_rebuilt(name):
     shutil.copy("skipped.jsonl", "added.jsonl")
     expected = read_files(name)

@@ -9,9 +9,9 @@ from burstmesh.data.chat_marks import KNOWN_FIELDS, list_unknown_call_keys, remo
 from burstmesh.data.chat_records import CALL_FIELDS, EMPTY_JSON_VALUES, Message, RecordError
 
 _METADATA_KEY = re.compile(
-    r"(?i:(^|[_-])(ids?|uuid|identifier|hash|signature|timestamp|lang|language))$|[a-z]I[dD]s?$"
+    r"(?i:(^|[_-])(ids?|uuid|identifier|hash|timestamp|lang|language))$|[a-z]I[dD]s?$"
     r"|^(role|type|status|model|created|created_?[aA]t|(finish|stop)_reason|cache_control)$"
-    r"|^extra_content$"
+    r"|(?i:^((thought|thinking|reasoning|text)[_-]?)?signature)$"
 )
 """The usual names of values that describe a message, and are no part of the conversation."""
 
@@ -39,7 +39,7 @@ def _alter_unknown_fields(message: Message) -> Iterator[tuple[str, Message]]:
     for key, value in message.items():
         if key in CALL_FIELDS:
             for call_key in sorted(list_unknown_call_keys(value)):
-                if not _METADATA_KEY.search(call_key):
+                if not _is_call_metadata(value, call_key):
                     yield f"{key}.{call_key}", message | {key: remove_call_key(value, call_key)}
         elif key not in KNOWN_FIELDS:
             known_texts = {
@@ -47,6 +47,14 @@ def _alter_unknown_fields(message: Message) -> Iterator[tuple[str, Message]]:
             }
             for altered in _alter_texts({key: value}, known_texts | {"", *EMPTY_JSON_VALUES}):
                 yield key, message | altered
+
+
+def _is_call_metadata(value: Any, key: str) -> bool:
+    """Gemini puts a signature into `extra_content`, but that name may also hold text."""
+    if key != "extra_content":
+        return bool(_METADATA_KEY.search(key))
+    calls = filter(None, value if isinstance(value, list) else [value])
+    return not any(_alter_texts([call.get(key) for call in calls], {""}))
 
 
 def _alter_texts(value: Any, known_texts: set[str]) -> Iterator[Any]:
