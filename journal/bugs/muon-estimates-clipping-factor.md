@@ -8,3 +8,7 @@
 - **Cost:** without the delay, the directions of a clipped step and of its successor no longer overlap with the gather, and the first clipped step computes them twice.
   It was not measured again. The estimate had saved 7 s a step at 355M parameters on 8 AVX2 cores, and 9 s on 4.
 - **Tests:** `test_training_equals_that_of_pytorch` and `test_direction_has_its_clipping_factor_and_momentum_the_exact_one`.
+- **Still open:** with the delay, the estimate limits a gradient only after a clipped step. An independent tester (a model) alternated clipped and unclipped ones in a unit
+  model. At norms of 20 and 0.9 times `clip_norm`, the clipped directions were 42 to 44% from PyTorch's, against 6 to 8% without the delay.
+  The exact factor would remove that, at the cost above; it was not tried with the delay.
+  A case of `test_clipped_steps_between_unclipped_ones_equal_those_of_pytorch` is expected to fail.

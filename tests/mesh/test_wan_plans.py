@@ -99,6 +99,8 @@ def test_the_only_fast_link_is_measured_up_to_the_sum_of_the_others(index, step)
     assert (speed.uplink.bytes_per_s or 0) > 0.5 * mesh.bytes_per_s
     assert len(mesh.plans[step].owners[peer.name]) > 20
     mesh.run_steps(6 - step)
+    speed = peer.node.get_peers()[peer.name].speed
+    assert (speed.uplink.bytes_per_s or 0) > 0.5 * mesh.bytes_per_s
     assert len(mesh.plans[6].owners[peer.name]) > 20
 
 

@@ -84,19 +84,36 @@ NOISY_DROP = pytest.mark.xfail(
 )
 def test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch(small_norm, delay):
     """With the delay, the first clipped step after any unclipped one has no estimate."""
+    norms = [20] * 30 + [small_norm] + [20] * 10
+    errors, clip_factors = zip(*compare_directions(norms, delay), strict=True)
+    assert [factor > 1 for factor in clip_factors] == [norm == small_norm for norm in norms]
+    assert max(errors[31 + delay :]) < 0.06
+
+
+ESTIMATED_FACTOR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the estimate needs a clipped previous step"
+)
+
+
+@pytest.mark.parametrize("delay", [0, pytest.param(1, marks=ESTIMATED_FACTOR)])
+def test_clipped_steps_between_unclipped_ones_equal_those_of_pytorch(delay):
+    errors, _ = zip(*compare_directions([20, 0.9] * 15, delay), strict=True)
+    assert max(errors[20::2]) < 0.1
+
+
+def compare_directions(norms, delay):
+    """Yield each step's relative difference from PyTorch's direction, and its `clip_factor`."""
     state, random = create_state(learning_rate=1.0, gradient_delay=delay), np.random.default_rng(0)
     parameter, weights = torch.zeros(SHAPE), state.get_arrays(LAYOUT.chunks[1])[0]
     muon = torch.optim.Muon([parameter], 1.0, weight_decay=0.0, adjust_lr_fn="match_rms_adamw")
-    errors = []
-    for norm in [20] * 30 + [small_norm] + [20] * 10:
+    for norm in norms:
         gradient = create_gradient(random, norm)
         parameter.grad = torch.from_numpy(gradient[1]).view(SHAPE) * min(1.0, 1 / norm)
         parameter[:] = weights[:] = 0
         muon.step()
         apply_gradient(state, gradient)
-        assert (state.clip_factor > 1) == (norm == small_norm)
-        errors.append(np.linalg.norm(weights - parameter.numpy().ravel()) / float(parameter.norm()))
-    assert max(errors[31 + delay :]) < 0.06
+        error = np.linalg.norm(weights - parameter.numpy().ravel()) / float(parameter.norm())
+        yield error, state.clip_factor
 
 
 @pytest.mark.parametrize("delay", [0, 1])
