@@ -5,6 +5,7 @@ import select
 import subprocess
 import sys
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from burstmesh.errors import InputError
 from burstmesh.peer import token_markers
 from burstmesh.peer.control.client import submit_request
 from burstmesh.peer.control.requests import StageUpgrade, WithdrawUpgrade
+from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.upgrade import ANNOUNCEMENT_S
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
@@ -159,6 +161,20 @@ def test_upgrade_that_root_stages_and_withdraws_has_the_marker_of_the_peers_user
     assert is_marked_for_user(backup := load_upgrades(peer.directory))
     submit_request(peer.directory, WithdrawUpgrade(get_version(), is_reversion=False))
     assert not is_marked_for_user(backup)
+
+
+def test_upgrade_keeps_its_marker_until_it_is_recorded_as_applied(tmp_path, monkeypatch):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    stage_upgrade(peer, 1)
+    upgrades, store = load_upgrades(peer.directory), DecisionStore(peer.directory)
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "write_file", Mock(side_effect=InputError("the disk is full")))
+        with pytest.raises(InputError, match="the disk is full"):
+            store.record_applied_upgrade(upgrades.staged)
+    assert token_markers.is_latest_upgrade(peer.directory, upgrades)
+    store.record_applied_upgrade(upgrades.staged)
+    assert load_upgrades(peer.directory).applied == (upgrades.staged,)
+    assert not token_markers.is_latest_upgrade(peer.directory, upgrades)
 
 
 def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):

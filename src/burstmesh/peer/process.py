@@ -256,8 +256,7 @@ class Peer:
     def _record_upgrade(self, upgrade: Upgrade) -> bool:
         """Bypass the disk queue, which could finish the write after the majority has ended."""
         try:
-            upgrades = load_upgrades(self._opened.directory).apply_upgrade(upgrade)
-            DecisionStore(self._opened.directory).save_upgrades(upgrades, upgrade.new_version)
+            DecisionStore(self._opened.directory).record_applied_upgrade(upgrade)
         except InputError as error:
             self._warn_once("upgrade", error)
             return False
