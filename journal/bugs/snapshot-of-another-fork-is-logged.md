@@ -8,8 +8,7 @@
   hash, its fork id must be the directory's, and its amendments must agree with the logged steps.
   A snapshot of an earlier release has no fork id, so a fork takes it for foreign if it is beyond the log's end.
 - **Remains:** in an original run that an earlier release created, such a snapshot passes if the two histories differ
-  only after the log's end. [Fork tags](log-of-another-fork-counts-as-committed.md) cover the other directories,
-  except that two meshes that `init` wrote from one run.toml have equal tags.
+  only after the log's end. [Fork tags](log-of-another-fork-counts-as-committed.md) cover the other directories.
 - **Cost:** one more element in the snapshot's last frame, which earlier releases ignore. An earlier release's fork that
   has lost the end of its log fetches its own later snapshot again.
 - **Test:** tests/storage/test_foreign_snapshots.py.

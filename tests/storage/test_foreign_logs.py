@@ -1,12 +1,17 @@
 """A log or a vote of another fork in `data/` is refused, and the refusal changes no file."""
 
 import shutil
+from functools import partial
 
 import msgspec
 import pytest
 
+from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.model.engines import get_layout
+from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage import identity
 from burstmesh.storage.files import DiskDirectory, WriteError
@@ -116,7 +121,38 @@ def test_nothing_is_written_without_its_tag(parents, tmp_path):
     assert VoteFile(DiskDirectory(directory / "data"), None).stored_state == b"state"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both have the empty fork id")
-def test_meshes_that_are_founded_apart_have_different_tags(parents, tmp_path):
-    stores = [start_peer(parents[0], tmp_path / name, 1).store for name in ("first", "second")]
-    assert len({store.log.fork_tag.get_written_tag() for store in stores}) == 2
+def read_tag(directory):
+    return ForkTag(DiskDirectory(directory / "data")).get_written_tag()
+
+
+def test_tag_is_equal_within_a_mesh_and_differs_between_meshes_of_one_run(parents, tmp_path):
+    settings = MeshSettings(worker_counts=[1, 0])
+    first, second = (LocalMesh(parents[0], tmp_path / name, settings).peers for name in "ab")
+    for peer in (*first, second[0]):
+        OpenedPeer(peer.directory, PeerOptions())
+    directory, foreign = first[0].directory, second[0].directory
+    tag = read_tag(directory)
+    assert tag == read_tag(first[1].directory) != read_tag(foreign)
+    shutil.rmtree(directory / "data")
+    OpenedPeer(directory, PeerOptions())
+    assert read_tag(directory) == tag
+    write_vote(foreign, 1)
+    shutil.copy(foreign / "data/vote-1", directory / "data")
+    with pytest.raises(InputError, match=REFUSAL):
+        OpenedPeer(directory, PeerOptions())
+
+
+@pytest.mark.parametrize("founders_id", ["", "founders"])
+def test_peer_keeps_its_tag_and_resumes_after_the_loss_of_its_identity(
+    parents, tmp_path, founders_id
+):
+    """A directory that an earlier release has created has no `founders_id`."""
+    run = parents[0]
+    open_peer = partial(open_run, run, get_layout(run), tmp_path, member_count=3)
+    open_peer(founders_id=founders_id)
+    tag, state = read_tag(tmp_path), write_vote(tmp_path, 0)
+    open_peer(founders_id="other")
+    assert read_tag(tmp_path) == tag
+    for name in IDENTITY_NAMES:
+        (tmp_path / "data" / name).unlink()
+    assert VoteFile(open_peer(founders_id="founders").directory, None).stored_state == state

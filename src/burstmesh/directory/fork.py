@@ -78,7 +78,7 @@ from burstmesh.net.identity import (
 from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
-from burstmesh.storage.identity import claim_directory
+from burstmesh.storage.identity import claim_directory, derive_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
@@ -198,6 +198,7 @@ def fork_run(
                     notes += _describe_edited_addresses(founders, members.pinned)
                 elif members_path:
                     members = members._replace(pinned=_apply_edited_addresses(source, founders))
+                identity = replace(identity, founders_id=derive_founders_id(founders))
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))

@@ -127,6 +127,7 @@ def open_run(
     keep_interval_steps: int | None = None,
     fork_id: str = "",
     founding_step: int = 0,
+    founders_id: str = "",
     load_cached_state: LoadCachedState = lambda verify_state: None,
 ) -> OpenRun:
     """Claim the data directory under `path` for `run`, and restore its latest state.
@@ -136,7 +137,7 @@ def open_run(
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     identity = RunIdentity(
-        _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step
+        _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step, founders_id
     )
     warn_of_numerics_defects(run)
 

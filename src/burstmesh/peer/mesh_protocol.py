@@ -2,18 +2,15 @@
 
 from functools import partial
 
-import msgspec
-
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
-    compact_certificate,
 )
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.model.layout import Layout
 from burstmesh.net.frames import WireProtocol
-from burstmesh.storage.identity import RunIdentity
+from burstmesh.storage.identity import RunIdentity, hash_founders
 from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.training.record import hash_bytes
 
@@ -22,11 +19,6 @@ LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 MAX_FIELD_LENGTH = 1024
 """A longer setting is sent as its digest, since the size of a Hello is limited."""
-
-
-def hash_founders(founders: Members) -> bytes:
-    founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in founders)
-    return hash_bytes(msgspec.json.encode(founder_keys))
 
 
 def compute_run_key(identity: RunIdentity, founders: Members) -> bytes:

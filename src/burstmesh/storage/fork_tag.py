@@ -26,6 +26,7 @@ class IdentityFile(msgspec.Struct, omit_defaults=True):
 
 class _ForkIdentity(msgspec.Struct):
     fork_id: str = ""
+    founders_id: str = ""
 
 
 class ForkTag:
@@ -47,7 +48,7 @@ class ForkTag:
     def is_foreign(self, tag: str | None) -> bool:
         if self._tag is None or self._is_required:
             return self._tag not in (None, tag)
-        # An identity that was lost and written again has no reference id.
+        # An identity that was lost and written again may have another suffix than its files.
         return tag is not None and tag.partition("/")[0] != self._tag.partition("/")[0]
 
     def check_tag(self, name: str, tag: str | None) -> None:
@@ -60,15 +61,17 @@ class ForkTag:
 
     def check_tag_hash(self, name: str, tag_hash: int) -> None:
         """Like `check_tag`, for the result of `hash_tag`."""
-        if tag_hash != hash_tag(self._tag):
-            self.check_tag(name, f"{tag_hash:x}" if tag_hash else None)
+        candidates = (None, self._tag, (self._tag or "").partition("/")[0])
+        tags = {hash_tag(tag): tag for tag in candidates}
+        self.check_tag(name, tags.get(tag_hash, f"{tag_hash:x}"))
 
     def _load_identity(self) -> None:
         stored = read_identity_file(self._directory)
         self._is_required = bool(stored and stored.format_version >= TAGGED_FORMAT_VERSION)
         if stored:
-            fork_id = msgspec.json.decode(stored.identity, type=_ForkIdentity).fork_id
-            self._tag = f"{fork_id}/{stored.reference_id}" if stored.reference_id else fork_id
+            identity = msgspec.json.decode(stored.identity, type=_ForkIdentity)
+            suffix = stored.reference_id or identity.founders_id
+            self._tag = f"{identity.fork_id}/{suffix}" if suffix else identity.fork_id
 
 
 def hash_tag(tag: str | None) -> int:

@@ -1,11 +1,13 @@
 """The file that names a data directory's run and its format version."""
 
 import secrets
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import describe_differences
+from burstmesh.config.members import Member, compact_certificate
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
@@ -45,10 +47,21 @@ class RunIdentity(msgspec.Struct, frozen=True):
     """A fork keeps its parent's fingerprint, since it keeps its parent's records."""
     founding_step: int = 0
     """See `ForkPoint.founding_step`."""
+    founders_id: str = ""
+    """Tells apart meshes with one fingerprint. A directory keeps its first one, even if empty."""
 
     @property
     def fingerprint(self) -> bytes:
         return hash_bytes(msgspec.json.encode(self.fields, order="sorted"))
+
+
+def hash_founders(founders: Iterable[Member]) -> bytes:
+    founder_keys = sorted((m.name, compact_certificate(m.certificate)) for m in founders)
+    return hash_bytes(msgspec.json.encode(founder_keys))
+
+
+def derive_founders_id(founders: Iterable[Member]) -> str:
+    return hash_founders(founders).hex()[:16]
 
 
 def read_format_version(directory: Directory) -> int | None:
@@ -104,6 +117,8 @@ def claim_directory(
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"
         )
+    if stored:  # It is part of the stored files' tag.
+        identity = replace(identity, founders_id=stored.founders_id)
     version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
     encoded = msgspec.Raw(msgspec.json.encode(identity))
     if stored and (stored_file := read_identity_file(directory)):
