@@ -13,4 +13,4 @@
 - **Regression of that exit,** found by an independent tester (a model): if only the leader's backup had logged the step, it alone exited, and the
   others decided that step again. Each peer now reports the step in its heartbeat, and exits only if all report it:
   `test_holders_of_a_record_do_not_exit_while_a_member_lacks_it`.
-- **Open:** with unequal logs the mesh waits, or a leader without the record decides that step again, and its holder crashes.
+- **Open:** with unequal logs the mesh waits, or [a leader without the record decides that step again](restored-majority-overrules-logged-step.md).

@@ -1,22 +1,34 @@
 """A restored mesh exits only if no member can supply a logged step that it fails to recompute."""
 
+import pytest
+from msgspec.structs import replace
+
+from burstmesh.errors import InputError
 from burstmesh.mesh.consensus import decision
-from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
+from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record, get_record_hash
 from burstmesh.storage.lone_member import LostStepError
+from burstmesh.training.record import hash_record
 from tests.simulator.test_disk_repair import open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 
 
-def restore_peers(monkeypatch, holder_count=3):
-    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
+def restore_backups():
+    """Leave three stopped peers at about step 5, in a mesh that has committed step 12."""
     simulation, peers = train_mesh(3, 5, snapshot_interval_steps=4)
     backups = [peer.disk.copy_contents() for peer in peers]
     wait_for_step(simulation, 12, peers)
-    records = list(simulation.checker.records)
     for peer, backup in zip(peers, backups, strict=True):
         peer.stop(loses_power=True)
         simulation.checker.record_disk_damage(peer)
         peer.disk.replace_contents(backup)
+    return simulation, peers
+
+
+def restore_peers(monkeypatch, holder_count=3):
+    """`rebuild_record` returns None for the torch engine's result on another CPU type."""
+    simulation, peers = restore_backups()
+    records = list(simulation.checker.records)
+    for peer in peers:
         log = open_store(simulation, peer).log
         last_step = len(records) if peer in peers[:holder_count] else 0
         later_records = map(abbreviate_record, records[log.head.step : last_step])
@@ -57,3 +69,36 @@ def test_holders_of_a_record_do_not_exit_while_a_member_lacks_it(monkeypatch):
     simulation, peers, rebuilt_steps = restore_peers(monkeypatch, holder_count=2)
     simulation.world.run_until(lambda: False, 2 * decision.LOST_STEP_TIMEOUT_S)
     assert rebuilt_steps and all(peer.node for peer in peers)
+
+
+def restore_with_conflicting_log():
+    """Return when the holder has exited. It alone has logged `record`, which no peer computes."""
+    simulation, peers = restore_backups()
+    holder, errors = peers[-1], []
+    log, records = open_store(simulation, holder).log, simulation.checker.records
+    record = replace(records[10], loss=0.0)
+    later_records = map(abbreviate_record, [*records[log.head.step : 10], record])
+    log.add_entries([LogEntry(later, 0.0, StoredData.GRADIENT) for later in later_records])
+    simulation.checker.check_start = lambda *_: None  # It would reject `record`.
+    for peer in peers:
+        peer.start()
+    holder.process.on_error = lambda error: (errors.append(error), holder.stop())
+    simulation.world.run_until(lambda: errors, 2 * decision.LOST_STEP_TIMEOUT_S)
+    return simulation, peers, record, errors
+
+
+def test_member_whose_log_contradicts_the_majority_exits_with_a_remedy_and_stalls_nobody():
+    simulation, peers, record, (error,) = restore_with_conflicting_log()
+    assert isinstance(error, InputError)
+    assert f"record of step {record.step} contradicts the log" in str(error)
+    assert open_store(simulation, peers[-1]).log.head.record_hash == hash_record(record)
+    wait_for_step(simulation, 20, peers[:-1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no heartbeat has the log's head")
+def test_restored_majority_commits_no_other_record_than_a_reachable_member_has_logged():
+    simulation, peers, record, _ = restore_with_conflicting_log()
+    simulation.world.run_until(lambda: False, 5)
+    logs = [open_store(simulation, peer).log for peer in peers]
+    logged_records = filter(None, (log.read_record(record.step) for log in logs))
+    assert set(map(get_record_hash, logged_records)) == {hash_record(record)}

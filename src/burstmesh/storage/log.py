@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.members import Member
 from burstmesh.config.run import Amendments
-from burstmesh.errors import check_invariant
+from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory, DiskFullError, list_numbered_files, rewrite_file
 from burstmesh.storage.fork_tag import ForkTag
 from burstmesh.storage.frames import read_frame, write_frame
@@ -170,6 +170,7 @@ class RecordLog:
         """Durably log ascending `records`. Repeat the call after WriteError.
 
         Those on the way to a snapshot may omit steps, which are then lost.
+        Raise InputError, and log none of them, if one contradicts a logged record.
         """
         entries, head = [], self.head
         for record in records:
@@ -180,7 +181,13 @@ class RecordLog:
             else:
                 known_hash = known and get_record_hash(known.record)
                 is_consistent = known_hash in (None, get_record_hash(record))
-            check_invariant(is_consistent, f"the record of step {record.step} does not chain")
+            if not is_consistent:
+                raise InputError(
+                    f"the committed record of step {record.step} contradicts the log of "
+                    f"{self._directory}, so the history has split, as it can after a majority was "
+                    "restored from backups; compare the members' directories with `burstmesh "
+                    "verify`, and move this data directory away to follow the other members"
+                )
             if not known or stored_data != StoredData.NOTHING:
                 time = known.committed_at if known else committed_at
                 entries.append(LogEntry(record, time, stored_data))
