@@ -22,14 +22,19 @@ from tests.support.runs import create_run
 SETTINGS = {"steps": 70, "batch": {"sequences": 1}, "model": {"layers": 1}}
 
 
-@pytest.fixture(scope="module")
-def trained(tmp_path_factory):
-    """Two runs with one fingerprint, which differ from step 5 on."""
+@pytest.fixture(scope="module", params=[4, 5], ids="format_{}".format)
+def trained(tmp_path_factory, request):
+    """Two runs with one fingerprint, which differ from step 5 on.
+
+    Format 4 ignores the tags of reference runs, so only their records tell them apart.
+    """
     root = tmp_path_factory.mktemp("trained")
     run = create_run(root, **SETTINGS)
     amendments = [{"from_step": 5, "batch": {"sequences": 2}}]
-    run_reference(create_run(root, amendments=amendments, **SETTINGS), root / "amended", 1)
-    run_reference(run, root / "short", 1, 20)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(identity, "FORMAT_VERSION", request.param)
+        run_reference(create_run(root, amendments=amendments, **SETTINGS), root / "amended", 1)
+        run_reference(run, root / "short", 1, 20)
     run_reference(run, shutil.copytree(root / "short", root / "complete"), 1)
     return run, root
 
