@@ -2,6 +2,7 @@
 
 import errno
 import os
+import tempfile
 import threading
 from functools import partial
 from pathlib import Path
@@ -134,6 +135,15 @@ def test_hosts_without_lease_files_only_remove_and_then_at_most_one_writes(tmp_p
     with pytest.raises(InputError, match="has taken over"):
         first.write("vote-0", 0, b"first")
     assert (tmp_path / "data/vote-0").read_bytes() == b"second"
+
+
+def test_full_disk_of_the_lease_frees_no_space_on_another_file_system(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "touch", Mock(side_effect=OSError(errno.ENOSPC, "disk is full")))
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as data_path:
+        (tmp_path / "data").symlink_to(data_path)
+        with pytest.raises(WriteError, match="disk is full, for the lease") as raised:
+            open_leased_data(tmp_path).write("vote-0", 0, b"vote")
+    assert not isinstance(raised.value, DiskFullError)
 
 
 def test_host_without_a_lease_file_removes_nothing_beside_a_later_holder(tmp_path, monkeypatch):

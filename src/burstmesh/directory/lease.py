@@ -9,6 +9,7 @@ but may remove files, which frees a full disk.
 """
 
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -19,6 +20,7 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
+from burstmesh.directory.queued_writes import DISK_FULL_ERRNOS, is_data_on_same_device
 from burstmesh.errors import InputError
 from burstmesh.storage.files import FILE_MODE
 
@@ -66,7 +68,10 @@ class Lease:
         if self._is_lost:
             raise InputError(f"a process on another host has taken over {self._directory}")
         if is_write and is_expired and (error := self._renewal_error):
-            raise OSError(error.errno, f"{error.strerror}, for the lease {self._path}")
+            error_number = error.errno
+            if error_number in DISK_FULL_ERRNOS and not is_data_on_same_device(self._directory):
+                error_number = errno.EIO  # Deleting checkpoints would free no space for the lease.
+            raise OSError(error_number, f"{error.strerror}, for the lease {self._path}")
 
     def renew(self) -> bool:
         """Return whether the lease is still held. A full or read-only disk only delays it."""

@@ -9,6 +9,8 @@ from burstmesh.errors import InputError
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 
+DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+
 
 @contextmanager
 def convert_write_errors(peer_directory: Path) -> Iterator[None]:
@@ -19,9 +21,13 @@ def convert_write_errors(peer_directory: Path) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        is_full = getattr(error.__cause__, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
-        with suppress(OSError):
-            data_device = (peer_directory / DATA_DIRECTORY_NAME).stat().st_dev
-            if is_full and data_device == peer_directory.stat().st_dev:
-                raise DiskFullError(f"cannot write {error}") from error
+        is_full = getattr(error.__cause__, "errno", None) in DISK_FULL_ERRNOS
+        if is_full and is_data_on_same_device(peer_directory):
+            raise DiskFullError(f"cannot write {error}") from error
         raise WriteError(f"cannot write {error}") from error
+
+
+def is_data_on_same_device(peer_directory: Path) -> bool:
+    with suppress(OSError):
+        return (peer_directory / DATA_DIRECTORY_NAME).stat().st_dev == peer_directory.stat().st_dev
+    return False
