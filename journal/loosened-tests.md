@@ -220,3 +220,8 @@ The same model compared these with that commit.
 | Pool tests inject medians, and so skip a first step's audits | Without them, 50 of the 446 cases in those files fail. Those that were traced require no earlier audit, bound a step that has none, or wait for sums that a first step withholds. They keep the medians. test_first_step.py adds real first steps: behind a firewall, with late workers, at the smallest cap, and with real workers that fail. Its limits allow the two audits |
 
 A simulated first step takes three shard times, even with 20 spare workers, since the verifier repeats two tasks in turn.
+
+## An epoch as the sign of a sent sum
+
+`test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it` failed once the audits' changes had shifted the simulated times. It required that the step still had epoch 0, since a new
+epoch clears `has_own_sums`. But a healthy lab began that epoch, when it interrupted its own stream and returned to the older step. The test now requires that the faulty lab sent no sum in any epoch, and retracted nothing of that step.

@@ -1,6 +1,7 @@
 """Faults while a gradient delay keeps several steps open. The checker sees every committed term."""
 
 import math
+from unittest.mock import Mock, call
 
 import pytest
 
@@ -157,10 +158,14 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it():
         publish_weights(step_id, chunk_index, buffer)
 
     pool.publish_weights = flip_and_publish
+    driver = lab.peer.node.driver
+    driver.on_retraction = Mock(wraps=driver.on_retraction)
     paused = pause_workers(lab.others[-1])  # No evaluation finds the bit first.
     lab.wait_until(lambda: replica.fault_count)
     assert lab.peer.committed_step == lab.step - 1
-    assert not (steps[0].has_own_sums or steps[0].epoch)
+    # Another lab may start an epoch, if it interrupts its own stream to repeat this lab's shards.
+    assert not (steps[0].has_own_sums or steps[0].has_earlier_own_sums)
+    assert call(steps[0].number) not in driver.on_retraction.mock_calls
     for process in paused:
         process.resume()
     lab.finish_run()
