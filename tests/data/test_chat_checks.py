@@ -358,6 +358,15 @@ def test_tags_may_leave_a_part_of_the_answers_as_context(body, expected):
     assert prepare_texts(record, build_template(body, ""))[1] == expected
 
 
+@pytest.mark.parametrize("context", ["{{ m.sources }}", " (The end.)", "\n"])
+def test_only_the_end_token_is_a_target_after_the_tags(context):
+    body = "{% generation %}{{ m.content }}{% endgeneration %}{{ '' }}" + context
+    answer = ANSWER | ({"sources": " [Almanac]"} if "sources" in context else {})
+    text, targets = prepare_texts({"messages": [QUESTION, answer] * 2}, build_template(body))
+    assert "This one.<|end|>" not in text
+    assert targets == "This one.<|end|>" * 2
+
+
 def test_token_that_only_a_class_defines_is_supplied_or_refused():
     edit_config(tokenizer_class="GPT2Tokenizer", bos_token=...)
     ((ids, _),) = prepare_records([{"messages": [QUESTION, ANSWER]}], output="gpt2")

@@ -335,7 +335,7 @@ class AnswerFinder:
             end_token = tokens[-1]
         if not any(start <= end_token.start() and end_token.end() <= stop for start, stop in spans):
             position = max(sum(start <= end_token.start() for start, _ in spans) - 1, 0)
-            if self._list_owners(spans[position][1], end_token.start()):  # That text is context.
+            if spans[position][1] < end_token.start():  # The text between them is context.
                 spans.insert(position + 1, end_token.span())
             else:
                 spans[position] = (spans[position][0], end_token.end())
