@@ -4,9 +4,12 @@
 - **Symptom.** A later source of `prompt` and `completion` strings, or one with the weight 0, replaced the trained template, with status 0.
 - **Cause.** `prepare` recorded the tokenizer's template even if no record used it, and `export` took the last source's, whatever its weights.
 - **Fix.** Each part counts its text pairs, and a corpus that has only those states no template. A source that no step up to the exported one has drawn from
-  supplies none. Format 4 has no such count, so its tokens are searched for the lines and special tokens that the template puts between a question
-  and its answer. Pairs that spell such a line count as rendered.
+  supplies none.
 - **Failed attempt.** A source without a weight still supplied the template if no other had one, and so replaced the base's. Another tester (a model) found that.
-- **Cost.** For format 4, a search up to the first match, which reads a corpus of pairs whole; not measured.
+- **Failed attempt, undone.** Format 4 has no such count, so its tokens were searched for the text that the template puts before an answer.
+  An independent tester (a model) found that this dropped a trained template whose header holds a field of the record, which 4aa466f6 had exported.
+  It also matched the chats of another corpus in the same source.
+- **Still open.** Text pairs of format 4 supply their tokenizer's template. Preparing them again records the count.
+- **Cost.** Not measured.
 - **Tests.** `test_template_is_one_that_rendered_trained_tokens`, `test_source_without_a_weight_does_not_replace_the_template_of_the_base`,
-  `test_text_pairs_of_prepare_format_4_do_not_select_the_template`.
+  `test_template_of_prepare_format_4_may_print_a_field_in_its_header`. `test_text_pairs_of_prepare_format_4_do_not_select_the_template` is expected to fail for pairs alone.

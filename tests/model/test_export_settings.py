@@ -9,7 +9,6 @@ import transformers
 from tokenizers import processors
 
 from burstmesh import api
-from burstmesh.data import checks
 from burstmesh.data.files import list_files, list_matches
 from burstmesh.data.prepare import prepare_corpus
 from burstmesh.data.prepare_state import PrepareOptions
@@ -301,12 +300,48 @@ def test_source_without_a_weight_does_not_replace_the_template_of_the_base(tmp_p
     assert render_chats(output) == render_chats(base)
 
 
-@pytest.mark.parametrize("has_conversation", [False, True])
-@pytest.mark.parametrize("eos_token", ["<|endoftext|>", "<turn>"])
+@pytest.mark.parametrize("is_paused_first", [False, True])
+def test_source_without_a_weight_supplies_no_stop_token(tmp_path, is_paused_first):
+    save_tokenizer(tmp_path / "source")
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    sources = create_sources(text=1, chats=0)[:: -1 if is_paused_first else 1]
+    data = {"files": None, "sources": sources}
+    run = create_run(tmp_path, model={"vocab_size": VOCAB_SIZE}, data=data)
+    tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert (tokenizer.eos_token, stop_ids) == ("<|endoftext|>", tokenizer.eos_token_id)
+
+
+def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, base):
+    template = (
+        "{% for m in messages %}{{ m.role }}: [{{ m.thinking }}] {{ m.content }}{{ eos_token }}"
+        "{% endfor %}{% if add_generation_prompt %}assistant: [{% endif %}"
+    )
+    (path := tmp_path / "own.jinja").write_text(template)
+    record = {"messages": [MESSAGES[0], MESSAGES[3] | {"thinking": "Hm."}]}
+    prepare_records(tmp_path, "chats", record, format="chat", chat_template=str(path))
+    variables = {"eos_token": "<|endoftext|>"}
+    chat = {"template": template, "token_variables": variables, "stop_tokens": ["<|endoftext|>"]}
+    update_json(tmp_path / "chats/prepare.json", version=4, chat_format=chat)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    tokenizer, _ = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert tokenizer.get_chat_template() == template
+
+
+UNCOUNTED_TEXT_PAIRS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="format 4 does not count text pairs"
+)
+
+
+@pytest.mark.parametrize(
+    "has_conversation", [pytest.param(False, marks=UNCOUNTED_TEXT_PAIRS), True]
+)
+@pytest.mark.parametrize(
+    ("eos_token", "is_one_source"), [("<|endoftext|>", False), ("<turn>", False), ("<turn>", True)]
+)
 def test_text_pairs_of_prepare_format_4_do_not_select_the_template(
-    tmp_path, base, monkeypatch, eos_token, has_conversation
+    tmp_path, base, eos_token, is_one_source, has_conversation
 ):
-    monkeypatch.setattr(checks, "_SAMPLE_TOKENS", 2**15)
     update_json(base / "tokenizer_config.json", eos_token=eos_token)
     prepare_chats(tmp_path, OWN_TEMPLATE)
     records = [{"prompt": "Is the assistant there? " * 100, "completion": "B"}] * 20
@@ -318,6 +353,7 @@ def test_text_pairs_of_prepare_format_4_do_not_select_the_template(
     chat = {"template": BASE_TEMPLATE, "token_variables": {}, "stop_tokens": stop_tokens}
     update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
     data = {"files": None, "sources": create_sources(chats=1, pairs=1)}
+    data = {"files": [*CHAT_FILES, "pairs/train-*.npy"]} if is_one_source else data
     output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
     expected = base if has_conversation else tmp_path / "templates"
     assert render_chats(output) == render_chats(expected)

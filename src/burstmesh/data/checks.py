@@ -214,7 +214,7 @@ def _check_added_words(run: RunConfig, name: str, base: Tokenizer, files: Sequen
         for corpus in find_prepared_corpora(corpus_files[:1]):
             if not (missing := [w for w in words if corpus.tokenizer.token_to_id(w) is None]):
                 continue
-            if match := find_corpus_word(run, corpus_files, WordSearch(corpus.tokenizer, missing)):
+            if match := _find_word(run, corpus_files, WordSearch(corpus.tokenizer, missing)):
                 raise InputError(
                     f"the corpus in {corpus.location} and {name} have different tokenizers: only "
                     f"the model's has a token for {match[0]!r}, which occurs in {match[1].name}; "
@@ -222,11 +222,9 @@ def _check_added_words(run: RunConfig, name: str, base: Tokenizer, files: Sequen
                 )
 
 
-def find_corpus_word(
+def _find_word(
     run: RunConfig, files: Sequence[File], search: WordSearch
 ) -> tuple[str, File] | None:
-    """Return the first match of `search` in the token `files`, and the file that has it."""
-
     def search_piece(piece: tuple[File, TokenArray, int]) -> tuple[str | None, File, int]:
         file, array, start = piece
         content = read_blocks(file, array, start, _SAMPLE_TOKENS + search.max_token_count)
@@ -238,7 +236,7 @@ def find_corpus_word(
         for array in [describe_tokens(file, run.data.dtype)]
         for start in range(0, array.token_count, _SAMPLE_TOKENS)
     )
-    with show_progress("Searching the corpus", sum(f.size for f in files)) as add_progress:
+    with show_progress("Searching for added tokens", sum(f.size for f in files)) as add_progress:
         # The tokenizer's native code must not be running when the interpreter exits.
         for word, file, byte_count in map_in_threads(search_piece, pieces, 8, is_daemon=False):
             if word:

@@ -13,10 +13,6 @@ from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
 from burstmesh.config.run import RunConfig
-from burstmesh.data.chat_answers import PROBE_WORD
-from burstmesh.data.chat_records import RecordError
-from burstmesh.data.chat_template import ChatTemplate
-from burstmesh.data.checks import find_corpus_word
 from burstmesh.data.files import File, NoMatchError
 from burstmesh.data.formats import (
     CHAT_FORMAT,
@@ -33,7 +29,6 @@ from burstmesh.data.tokenizer_comparison import (
     copy_rules,
     describe_vocabulary_difference,
 )
-from burstmesh.data.word_search import WordSearch
 from burstmesh.errors import InputError
 
 _SAMPLE_TOKENS = 2**20
@@ -83,7 +78,7 @@ def describe_source(
     chat_tokens: dict[int, AddedToken] = {}
     for corpus in corpora:
         if chat := corpus.chat_format:
-            if _has_used_template(run, files, corpus.tokenizer, chat):
+            if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
                 chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
@@ -114,29 +109,6 @@ def describe_source(
         final_ids,
         template_tokens,
     )
-
-
-def _has_used_template(
-    run: RunConfig, files: Sequence[File], tokenizer: Tokenizer, chat: ChatFormat
-) -> bool:
-    """Return whether a template of `chat` has rendered a record, as opposed to only text pairs.
-
-    Version 4 does not state it, so `files` are searched for the text that precedes an answer.
-    """
-    if chat.stop_ids or not chat.template:
-        return bool(chat.template or chat.tool_template) and not chat.has_only_text_pairs
-    messages = [{"role": role, "content": PROBE_WORD} for role in ("user", "assistant")]
-    try:
-        template = ChatTemplate(chat.template, files[0].location)
-        text = template.render_text(chat.token_variables | {"messages": messages})
-    except (InputError, RecordError):
-        return True
-    # The last stop token is the eos_token, which ends text pairs too.
-    header = "".join(text.split(PROBE_WORD)[1:-1]).replace(chat.stop_tokens[-1], "\n")
-    words = [line.strip() for line in header.splitlines() if line.strip()]
-    tokens = tokenizer.get_added_tokens_decoder().values()
-    words += [token.content for token in tokens if token.special and token.content in header]
-    return not words or bool(find_corpus_word(run, files, WordSearch(tokenizer, words)))
 
 
 def find_document_format(
@@ -202,11 +174,14 @@ def find_document_format(
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        early_ids = {index for item in formats for index in item.inner_ids}
-        early_ids -= {index for item in formats for index in item.final_ids}
+        weighted_names = {source.name for source in run.data.list_sources() if source.weight}
+        trained_formats = [item for name, item in named_formats.items() if name in weighted_names]
+        early_ids = {index for item in trained_formats for index in item.inner_ids}
+        early_ids -= {index for item in trained_formats for index in item.final_ids}
         separator_ids = [
-            i for f in reversed(formats) for i in f.answer_stop_ids if i not in early_ids
+            i for f in reversed(trained_formats) for i in f.answer_stop_ids if i not in early_ids
         ]
+        formats = trained_formats or formats
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         separator_ids += declared_ids if any(item.has_special_tokens for item in formats) else []
