@@ -8,6 +8,7 @@ import pytest
 
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.files import DiskDirectory
 
@@ -52,3 +53,20 @@ def test_snapshot_without_permission_is_repeated_or_skipped(is_permanent):
     runtime.submit.call_args.args[3](error)
     assert disk.submit.called == retention.is_reading_state == is_permanent
     assert on_done.called != is_permanent
+
+
+def test_load_of_a_fetched_snapshot_is_repeated_only_without_permission():
+    replica, runtime = Mock(), Mock()
+    replica._runtime = runtime
+    replica._verified.close = lambda on_closed: on_closed()
+    Replica.install_snapshot(replica, Mock(step=1), Mock())
+    replica.append_records.call_args.args[2]()
+    handle_error = runtime.submit.call_args.args[3]
+    error = InputError("cannot read snapshot-1")
+    with pytest.raises(InputError):
+        handle_error(error)
+    error.__cause__ = PermissionError()
+    handle_error(error)
+    runtime.call_later.call_args.args[1]()
+    first_load, second_load = runtime.submit.call_args_list
+    assert first_load == second_load

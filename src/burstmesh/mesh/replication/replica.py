@@ -24,7 +24,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.errors import MiscomputationError, check_invariant
 from burstmesh.memory import SpillError
 from burstmesh.mesh import pipeline
-from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S, DiskQueue
+from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S, DiskQueue, is_permission_error
 from burstmesh.mesh.replication.evaluation import Evaluator, PendingVersion
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT, VerifiedState
@@ -346,7 +346,13 @@ class Replica:
             self._retention.restart_from(header.step)
             self._advance_head(record)
 
-        load = partial(self._runtime.submit, "snapshot", load_snapshot, finish_load)
+        def repeat_load(error: Exception) -> None:
+            if not is_permission_error(error):
+                raise error
+            logger.warning("loading the snapshot of step %d again: %s", header.step, str(error))
+            self._runtime.call_later(RETRY_DELAY_S, load)
+
+        load = partial(self._runtime.submit, "snapshot", load_snapshot, finish_load, repeat_load)
         self._verified.close(partial(self.append_records, [record], StoredData.SNAPSHOT, load))
 
     def write_requested_snapshot(self) -> None:
