@@ -3,6 +3,9 @@
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
+
+from burstmesh.monitoring import monitor as monitor_module
 from burstmesh.monitoring.monitor import Monitor
 from tests.support.runs import create_run
 
@@ -33,3 +36,14 @@ def test_status_before_the_first_evaluation_does_not_search_the_steps(tmp_path):
     run.reset_mock()
     assert monitor._get_evaluated_record() is None
     assert not run.get_shard_count.called
+
+
+def test_evaluation_without_a_loss_replaces_the_previous_one(tmp_path, monkeypatch):
+    monitor, _ = create_monitor(tmp_path, 7, {4: Mock(step=4)})
+    monitor._record, record = Mock(step=7, amendments=()), Mock(step=8, amendments=())
+    record.held_out_loss, monitor._committed_at, monitor._step_duration_s = None, 0.0, 0.0
+    monitor._run = None
+    monkeypatch.setattr(monitor_module, "LogEntry", Mock(side_effect=StopIteration))
+    with pytest.raises(StopIteration):  # The step's metrics need a whole peer.
+        monitor.handle_commit(record)
+    assert monitor._get_evaluated_record() is record

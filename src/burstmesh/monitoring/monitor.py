@@ -98,7 +98,7 @@ class Monitor:
         now = time.monotonic()
         self._previous_duration_s = self._step_duration_s
         self._step_duration_s, self._committed_at = now - self._committed_at, now
-        if record.held_out_loss is not None:
+        if self._is_evaluation_step(record.step):
             self._evaluated_record = record
         elif not self._record or record.step != self._record.step + 1:
             self._load_evaluated_record(record.step)
@@ -284,13 +284,15 @@ class Monitor:
             self._evaluated_record = self._log.read_record(self._evaluated_step)
         return self._evaluated_record
 
+    def _is_evaluation_step(self, step: int) -> bool:
+        run = self._node.replica.run
+        return run.get_shard_count(step) > run.get_settings(step).batch.sequences
+
     def _load_evaluated_record(self, last_step: int) -> None:
-        """Load the record of the last step up to `last_step` that has a held-out loss."""
+        """Load the record of the last evaluation step up to `last_step`."""
         run = self._node.replica.run
         steps = range(last_step, 0, -1) if run.get_settings(last_step).evaluation else ()
-        self._evaluated_step = next(
-            (s for s in steps if run.get_shard_count(s) > run.get_settings(s).batch.sequences), 0
-        )
+        self._evaluated_step = next(filter(self._is_evaluation_step, steps), 0)
         self._evaluated_record = self._log.read_record(self._evaluated_step)
 
     def _sample_workers(self) -> None:
