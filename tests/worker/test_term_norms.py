@@ -128,6 +128,13 @@ def build_term(shard_factors, sum_factor, target_counts=()):
     return term["norm"] / unit_norm, term["median_norm"] / unit_norm
 
 
+def exceeds_limit(factors, target_counts, other_factors, other_target_counts):
+    """Return whether a task is an outlier among tasks with `other_factors`."""
+    norm, _ = build_term(factors, math.hypot(*factors), target_counts)
+    _, median_norm = build_term(other_factors, math.hypot(*other_factors), other_target_counts)
+    return norm > OUTLIER_FACTOR * median_norm
+
+
 @pytest.mark.parametrize("shard_factors", [[1] * 1024, [1] * 63 + [8]], ids=["many", "unequal"])
 def test_a_wrong_sum_of_very_many_or_unequal_shards_is_an_outlier(shard_factors):
     uncorrelated_factor = math.hypot(*shard_factors)
@@ -149,16 +156,43 @@ def test_shards_without_targets_do_not_set_the_median():
 def test_a_shards_targets_explain_its_norm(long_factor, is_outlier):
     factors, target_counts = [1] * 29 + [long_factor] * 3, [4] * 29 + [100] * 3
     norm, median_norm = build_term(factors, math.hypot(*factors), target_counts)
-    assert median_norm == pytest.approx(1) and (norm > 16) == is_outlier
+    assert median_norm == pytest.approx(5) and (norm > 16 * median_norm) == is_outlier
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its targets could explain that norm")
 def test_a_long_answer_that_is_miscomputed_sixfold_is_an_outlier():
     """Its healthy norm is 5 times the median shard's, so the wrong one is 30 times that."""
     factors, target_counts = [1] * 29 + [5, 5, 30], [4] * 29 + [100] * 3
-    assert build_term(factors, math.hypot(*factors), target_counts)[0] > 16
+    assert exceeds_limit(factors, target_counts, [1] * 29 + [5] * 3, target_counts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long answers raise the limit")
+def test_a_wrong_short_answer_is_an_outlier_if_only_other_tasks_have_long_ones():
+    assert exceeds_limit([17] + [1] * 31, [4] * 32, [1] * 29 + [5] * 3, [4] * 29 + [100] * 3)
 
 
 def test_the_long_answers_of_other_shards_do_not_hide_a_wrong_short_one():
     factors, target_counts = [17] + [1] * 28 + [5] * 3, [4] * 29 + [100] * 3
-    assert build_term(factors, math.hypot(*factors), target_counts)[0] > 16
+    assert exceeds_limit(factors, target_counts, [1] * 29 + [5] * 3, target_counts)
+
+
+def test_a_short_answer_does_not_hide_a_wrong_long_one_in_its_task():
+    assert exceeds_limit([1, 17 * 8], [2, 128], [8, 8], [128, 128])
+
+
+def test_a_task_of_mostly_long_answers_is_no_outlier_among_tasks_of_mostly_short_ones():
+    assert not exceeds_limit([1, 20, 20], [1, 400, 400], [1, 1, 20], [1, 1, 400])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_target_counts_neither_lower_the_norm_nor_raise_the_median_past_the_largest_shard(seed):
+    generator = np.random.default_rng(seed)
+    factors = generator.lognormal(1, 1, seed % 5 + 1).tolist()
+    target_counts = generator.choice([0, 1, 4, 128], len(factors)).tolist()
+    norm, median_norm = build_term(factors, math.hypot(*factors) / 2, target_counts)
+    assert median_norm / 1.001 <= max(factors) <= norm * 1.001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short answers set the limit")
+def test_a_healthy_long_answer_is_no_outlier_among_tasks_without_one():
+    assert not exceeds_limit([1, 20], [1, 400], [1, 1], [1, 1])

@@ -87,8 +87,6 @@ class SumEmitter:
     def add_shard_norm(self, gradient_index: int, shard: int, norm: float) -> None:
         """A term reports its largest and its median shard, which the norm of the sum hides."""
         if norm:
-            ratio = self._target_ratios[shard]
-            norm /= ratio if gradient_index == LOSS_INDEX else math.sqrt(ratio)
             self._shard_norms.setdefault(gradient_index, {})[shard] = norm
 
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
@@ -97,14 +95,21 @@ class SumEmitter:
             sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
-        shard_norms = self._shard_norms.pop(chunk.index, {}).values()
+        unscaled_norms, ratios = self._shard_norms.pop(chunk.index, {}), self._target_ratios
+        exponent = 1.0 if chunk.index == LOSS_INDEX else 0.5
+        shard_norms = [norm / ratios[shard] ** exponent for shard, norm in unscaled_norms.items()]
         largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / self._ratio_sum
         # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
         median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
         # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
         # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
         implied_norm = sum_norm / math.sqrt(self._ratio_sum) if chunk.chunk else mean_norm
-        norm = max(largest_norm, implied_norm)
+        # Both norms refer to the shard with the most targets. So whatever the target counts, `norm`
+        # is at least the largest unscaled norm, and `median_norm` at most that or the sum's share.
+        scale = max(ratios.values()) ** exponent
+        norm = scale * max(largest_norm, implied_norm)
+        max_median_norm = max([sum_norm / len(ratios), *unscaled_norms.values()])
+        median_norm = min(scale * median_norm, max_median_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 
