@@ -11,6 +11,16 @@ examples/demo.toml, on an otherwise idle virtual machine with 32 AMD EPYC cores.
 The medians differ by 15% and 18%. In the second run with the fixes, the virtual CPUs waited 46 s for their host, against at most 6 s in the others. The other
 two pairs differ by 2 to 3% with AdamW, and by 5 to 11% with Muon. The model has 0.7M parameters, so this says little about 355M.
 
+The same comparison at commit 6be42e12, which adds the later fixes of audits, storage and pilots:
+
+| Seconds | 4aa466f6 | 6be42e12 |
+|---|---|---|
+| AdamW | 19.0, 18.4, 33.2, 21.9 | 21.0, 20.6, 32.1, 23.7 |
+| Muon with the gradient delay | 24.4, 24.8, 46.0, 28.2 | 25.6, 30.3, 38.1, 29.1 |
+
+The medians differ by 9% and 12%, which is within the earlier commit's range. In the third pair, the virtual CPUs waited over 140 s for their host.
+[One run at full size](time-breakdown.md) has the cost of auditing a pool's first step.
+
 ## `prepare`
 
 User and system CPU time of `burstmesh prepare` on local JSON Lines, with the tokenizer and the template of SmolLM2-135M-Instruct and `RAYON_NUM_THREADS=2`. The two commits

@@ -225,3 +225,8 @@ A simulated first step takes three shard times, even with 20 spare workers, sinc
 
 `test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it` failed once the audits' changes had shifted the simulated times. It required that the step still had epoch 0, since a new
 epoch clears `has_own_sums`. But a healthy lab began that epoch, when it interrupted its own stream and returned to the older step. The test now requires that the faulty lab sent no sum in any epoch, and retracted nothing of that step.
+
+## Reproductions that reuse a parent's credential
+
+Two of the independent testers' scripts give a fork's pilots the parent's credential, which a fork now refuses, so their set-up fails. They run as adapted copies: that of a fork's workers
+with their parent's weights deletes the fork's `revocations.json`, and that of a lagging lab's excluded host issues a new credential. Their verdicts are unchanged.

@@ -15,7 +15,7 @@ from burstmesh.directory.memory_budget import get_command_memory_bytes, get_memo
 from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.caps import CgroupCaps
 from burstmesh.launch.cgroups import V1_CONTROLLERS, Cgroup
-from burstmesh.launch.host_plan import PILOT_BYTES
+from burstmesh.launch.host_plan import PILOT_BYTES, HostOption, HostPlan
 from burstmesh.launch.memory_claims import MemoryClaim
 from burstmesh.launch.pilot import Pilot
 from tests.support.custom_models import requires_cgroups
@@ -140,6 +140,18 @@ def test_a_pilot_keeps_its_roles_when_another_pilot_leaves():
         pilot._memory_claim.read_available_bytes.return_value = PILOT_BYTES + size
         Pilot._choose_roles(pilot, plan)
     assert [call.args[1] for call in plan.choose_roles.call_args_list] == [3, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both keep the minimum that they saw")
+def test_one_of_two_pilots_that_claim_at_once_keeps_the_roles_that_fit():
+    plan = HostPlan((HostOption(("aggregator",), 600, 0),))
+    pilots = [Mock(_available_bytes=math.inf, _settings=Mock(worker_count=2)) for _ in range(2)]
+    claims = [0, 0]
+    for _ in range(3):  # Each reads the other's claim before either sets its own.
+        for pilot, other_bytes in zip(pilots, reversed(claims), strict=True):
+            pilot._memory_claim.read_available_bytes.return_value = PILOT_BYTES + 1000 - other_bytes
+        claims = [600 * len(Pilot._choose_roles(pilot, plan)) for pilot in pilots]
+    assert sorted(claims) == [0, 600]
 
 
 def test_claims_on_the_machine_do_not_depend_on_the_mount_of_proc():

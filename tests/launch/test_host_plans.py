@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 from functools import partial
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import pytest
 from burstmesh.config.loader import load_run_config
 from burstmesh.launch import cgroups, memory_claims
 from burstmesh.launch.host_plan import create_host_plan
+from burstmesh.launch.pilot import POLL_INTERVAL_S
 from burstmesh.model.engines import create_engine
 from burstmesh.testbed.worker_events import count_faults
 from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
@@ -90,6 +92,7 @@ def test_a_pilot_yields_its_extra_processes_to_another_pilots_claim(tmp_path, mo
         for claimed_bytes, aggregator_count in ((0, 2), (limit_bytes, 0), (0, 0)):
             claim.set_claimed_bytes(claimed_bytes)
             wait_until(lambda n=aggregator_count: len(pilot.list_ready_pids("aggregator")) == n)
+            time.sleep(2 * POLL_INTERVAL_S)  # A pilot that took its memory back would do so now.
             pool.wait_for_steps(2)
             available_sizes.append(claim.read_available_bytes())
         assert available_sizes[0] < available_sizes[1] == available_sizes[2] < limit_bytes

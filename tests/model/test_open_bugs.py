@@ -39,12 +39,14 @@ def test_memory_plan_includes_a_custom_stages_native_allocations(tmp_path):
     assert memory.unplanned_bytes >= SCRATCH_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closures are not searched")
-def test_memory_plan_includes_a_table_that_a_closure_keeps(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later calls are measured")
+@pytest.mark.parametrize("call", ["get_table", "(lambda table: lambda: table)(get_table())"])
+def test_memory_plan_includes_a_table_that_a_cache_or_closure_keeps(tmp_path, monkeypatch, call):
     def get_base_bytes(size):
         source = (
-            "import numpy as np\n"
-            f"activate = (lambda table: lambda x: x * len(table))(np.empty({size}, np.uint8))\n"
+            "import functools, numpy as np\n"
+            f"get_table = functools.cache(lambda: np.empty({size}, np.uint8))\n"
+            f"activate = (lambda call: lambda x: x * len(call()))({call})\n"
         )
         return create_engine(
             load_run_config(write_custom_run(tmp_path, monkeypatch, source))

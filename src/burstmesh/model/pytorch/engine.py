@@ -11,7 +11,6 @@ from burstmesh.model.pytorch.blocks import BlockFunction
 from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.custom_memory import measure_stage_bytes
 from burstmesh.model.pytorch.factory_modules import list_constants
-from burstmesh.model.pytorch.retained_arrays import count_retained_bytes
 from burstmesh.model.pytorch.vocabulary import EmbeddingStage, HeadStage
 from burstmesh.model.stage import Stage
 
@@ -29,6 +28,11 @@ class TorchEngine:
         self.base_bytes = _BASE_BYTES
         if run.model.family == "custom":
             model = CustomModel(run)
+            constants = {id(tensor): tensor for tensor in list_constants(model.modules)}.values()
+            buffer_bytes = sum(tensor.numel() * tensor.element_size() for tensor in constants)
+            # A larger buffer can be a view or a file's mapping, which takes none of the cap.
+            needed_bytes = _META_DEVICE_BYTES + min(buffer_bytes, _FACTORY_BYTES)
+            self.base_bytes += max(_FACTORY_BYTES, needed_bytes) + model.factory_peak_bytes
             self.layout = model.layout
             stages = model.create_stages()
             for index, size in enumerate(
@@ -36,13 +40,6 @@ class TorchEngine:
             ):
                 stages[index].memory = replace(stages[index].memory, unplanned_bytes=size)
             self.stages: Sequence[Stage] = stages
-            constants = {id(tensor): tensor for tensor in list_constants(model.modules)}.values()
-            buffer_bytes = sum(tensor.numel() * tensor.element_size() for tensor in constants)
-            # A larger buffer can be a view or a file's mapping, which takes none of the cap.
-            buffer_bytes = min(buffer_bytes, _FACTORY_BYTES)
-            retained_bytes = count_retained_bytes(run, model.modules)
-            needed_bytes = _META_DEVICE_BYTES + max(buffer_bytes, retained_bytes)
-            self.base_bytes += max(_FACTORY_BYTES, needed_bytes) + model.factory_peak_bytes
         else:
             self.layout = build_layout(run.model)
             self.stages = _create_family_stages(run, self.layout)
