@@ -225,6 +225,7 @@ A simulated first step takes three shard times, even with 20 spare workers, sinc
 
 `test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it` failed once the audits' changes had shifted the simulated times. It required that the step still had epoch 0, since a new
 epoch clears `has_own_sums`. But a healthy lab began that epoch, when it interrupted its own stream and returned to the older step. The test now requires that the faulty lab sent no sum in any epoch, and retracted nothing of that step.
+A model that checked this found a mutant that only the old test caught, so the test also requires the log line of the changed weights.
 
 ## Reproductions that reuse a parent's credential
 

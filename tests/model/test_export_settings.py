@@ -312,6 +312,16 @@ def test_source_without_a_weight_supplies_no_stop_token(tmp_path, is_paused_firs
     assert (tokenizer.eos_token, stop_ids) == ("<|endoftext|>", tokenizer.eos_token_id)
 
 
+def test_source_without_a_weight_supplies_no_start_token(tmp_path):
+    save_tokenizer(tmp_path / "source")
+    prepare_chats(tmp_path, "{{ bos_token }}" + OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    data = {"files": None, "sources": create_sources(text=1, chats=0)}
+    run = create_run(tmp_path, model={"vocab_size": VOCAB_SIZE}, data=data)
+    tokenizer, _ = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert BOS not in tokenizer.encode("The barge")
+
+
 def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, base):
     template = (
         "{% for m in messages %}{{ m.role }}: [{{ m.thinking }}] {{ m.content }}{{ eos_token }}"

@@ -145,7 +145,7 @@ def test_a_minority_commits_no_open_step():
     lab.finish_run()
 
 
-def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it():
+def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it(caplog):
     lab = create_lab()
     pool, replica, steps = lab.peer.pool, lab.peer.node.replica, []
     publish_weights = pool.publish_weights
@@ -163,6 +163,7 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it():
     paused = pause_workers(lab.others[-1])  # No evaluation finds the bit first.
     lab.wait_until(lambda: replica.fault_count)
     assert lab.peer.committed_step == lab.step - 1
+    assert f"the weights of step {steps[0].number} have changed in memory" in caplog.text
     # Another lab may start an epoch, if it interrupts its own stream to repeat this lab's shards.
     assert not (steps[0].has_own_sums or steps[0].has_earlier_own_sums)
     assert call(steps[0].number) not in driver.on_retraction.mock_calls

@@ -184,6 +184,18 @@ def test_a_task_of_mostly_long_answers_is_no_outlier_among_tasks_of_mostly_short
     assert not exceeds_limit([1, 20, 20], [1, 400, 400], [1, 1, 20], [1, 1, 400])
 
 
+def test_a_low_loss_of_the_long_answers_does_not_make_a_task_an_outlier_among_its_copies():
+    losses, target_counts = [28] * 11 + [2] * 5, [4] * 11 + [100] * 5
+    job = SimpleNamespace(role_id=1, shards=range(16), settings=SimpleNamespace(quantum_shift=0))
+    emitter = compute.SumEmitter(job, True, target_counts)
+    for shard, loss in enumerate(losses):
+        emitter.add_shard_norm(compute.LOSS_INDEX, shard, loss)
+    chunk = SimpleNamespace(chunk=None, index=compute.LOSS_INDEX, size=64)
+    packed = pack(np.array([sum(losses)] + [0] * 63, np.int64))
+    (term,) = decode_terms(emitter.build_term(chunk, packed, b""))
+    assert term["norm"] <= OUTLIER_FACTOR * term["median_norm"]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_target_counts_neither_lower_the_norm_nor_raise_the_median_past_the_largest_shard(seed):
     generator = np.random.default_rng(seed)

@@ -106,10 +106,12 @@ class SumEmitter:
         implied_norm = sum_norm / math.sqrt(self._ratio_sum) if chunk.chunk else mean_norm
         # Both norms refer to the shard with the most targets. So whatever the target counts, `norm`
         # is at least the largest unscaled norm, and `median_norm` at most that or the sum's share.
-        scale = max(ratios.values()) ** exponent
-        norm = scale * max(largest_norm, implied_norm)
+        # They have one scale, or a task whose long answers have a low loss would exceed its copies.
         max_median_norm = max([sum_norm / len(ratios), *unscaled_norms.values()])
-        median_norm = min(scale * median_norm, max_median_norm)
+        scale = max(ratios.values()) ** exponent
+        scale = min(scale, max_median_norm / median_norm) if median_norm else scale
+        norm = max(scale * max(largest_norm, implied_norm), max_median_norm)
+        median_norm *= scale
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 

@@ -171,17 +171,17 @@ def find_document_format(
             "another",
             errors[0],
         )
+    weighted_names = {source.name for source in run.data.list_sources() if source.weight}
+    trained_formats = [item for name, item in named_formats.items() if name in weighted_names]
+    formats = trained_formats or formats
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        weighted_names = {source.name for source in run.data.list_sources() if source.weight}
-        trained_formats = [item for name, item in named_formats.items() if name in weighted_names]
         early_ids = {index for item in trained_formats for index in item.inner_ids}
         early_ids -= {index for item in trained_formats for index in item.final_ids}
         separator_ids = [
             i for f in reversed(trained_formats) for i in f.answer_stop_ids if i not in early_ids
         ]
-        formats = trained_formats or formats
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
         separator_ids += declared_ids if any(item.has_special_tokens for item in formats) else []
