@@ -4,12 +4,14 @@ import shutil
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.directory.startup import open_run
-from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.mesh.consensus.paxos import Ballot, Proposal, VoteState
 from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.reader import StoredRun
 from burstmesh.storage.votes import VoteFile
 from tests.support.runs import create_run
 
@@ -50,3 +52,25 @@ def test_snapshot_of_the_next_step_is_logged_only_if_the_vote_shows_its_commit(
     VoteFile(DiskDirectory(directory / "data"), None).write(vote)
     opened = open_run(run, get_layout(run), directory, member_count=3)
     assert opened.restored.head.step == opened.store.log.head.step == expected_step
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+@pytest.mark.parametrize("damage", ["corrupt", "deleted", "restored"])
+def test_snapshot_of_the_accepted_record_repairs_only_a_damaged_log(tmp_path, damage, is_accepted):
+    """The vote for step 16 has `committed_step=15`. A restored log may precede that decision."""
+    run = create_run(tmp_path, steps=50, batch={"sequences": 1}, model={"layers": 1})
+    run_reference(run, directory := tmp_path / "peer", 1, 15)
+    earlier_log = (log_path := directory / "data/log").read_bytes()
+    run_reference(run, directory, 1, 16)
+    record = StoredRun(directory).store.log.read_record(16)
+    accepted = Proposal(Ballot(), record if is_accepted else replace(record, loss=0.0))
+    vote = msgspec.msgpack.encode(VoteState(accepted=accepted, committed_step=15))
+    VoteFile(DiskDirectory(directory / "data"), None).write(vote)
+    contents = bytearray(log_path.read_bytes())
+    contents[-20] ^= 1
+    log_path.unlink()
+    if damage != "deleted":
+        log_path.write_bytes(contents if damage == "corrupt" else earlier_log)
+    opened = open_run(run, get_layout(run), directory, member_count=3)
+    is_logged = is_accepted and damage != "restored"
+    assert (opened.store.log.head.step == 16) == (opened.restored.head.step == 16) == is_logged

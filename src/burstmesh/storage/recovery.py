@@ -30,7 +30,7 @@ from burstmesh.storage.snapshots import CorruptSnapshotError, compute_header
 from burstmesh.storage.space import find_verified_snapshot, free_space
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VOTE_FILE_NAMES, read_stored_vote_state
-from burstmesh.training.record import ChainHead
+from burstmesh.training.record import ChainHead, hash_record
 from burstmesh.training.state import TrainingState
 
 logger = logging.getLogger(__name__)
@@ -78,9 +78,18 @@ def recover_store(
         for name in VOTE_FILE_NAMES:
             rewrite_file(directory, name)
         store = open_store()
+        had_corrupt_tail = store.log.has_corrupt_tail()
         _repair_files(store, directory)
+        can_fetch = has_other_members(store.log, member_count or 1)
+        _log_snapshot_records(store, directory, can_fetch, had_corrupt_tail)
         restored = _restore_state(
-            store, directory, identity, create_initial_state, member_count, load_cached_state
+            store,
+            directory,
+            identity,
+            create_initial_state,
+            member_count,
+            load_cached_state,
+            can_fetch,
         )
         if member_count == 1:
             _complete_lone_log(store, directory, restored.head.step)
@@ -127,6 +136,7 @@ def _restore_state(
     create_initial_state: Callable[[], TrainingState],
     member_count: int | None,
     load_cached_state: LoadCachedState,
+    can_fetch: bool,
 ) -> RestoredState:
     def restore_state(last_step: int | None = None) -> RestoredState:
         on_replay = partial(_write_missed_checkpoint, store)
@@ -134,8 +144,6 @@ def _restore_state(
         return store.restore_state(identity.run, create_initial_state, last_step, on_replay, start)
 
     log, steps = store.log, store.snapshots.list_steps()
-    can_fetch = has_other_members(log, member_count or 1)
-    _log_snapshot_records(store, directory, can_fetch)
     if lost_steps := log.list_lost_steps():
         count, first_step = len(lost_steps), lost_steps[0]
         logger.warning("the corrupt log has lost %d records, from step %d", count, first_step)
@@ -216,12 +224,15 @@ def _log_former_entries(store: Store, directory: Directory) -> None:
         log.repair_entries(entries, is_committed=False)
 
 
-def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -> None:
+def _log_snapshot_records(
+    store: Store, directory: Directory, can_fetch: bool, had_corrupt_tail: bool
+) -> None:
     """Log the lost records that snapshots and checkpoints have a copy of."""
     snapshots, log = store.snapshots, store.log
     unlogged_steps = [step for step in snapshots.list_all_steps() if not log.read_record(step)]
     if can_fetch:
-        last_step = _find_last_loggable_step(store, directory, max(unlogged_steps, default=0))
+        snapshot_step = max(unlogged_steps, default=0)
+        last_step = _find_last_loggable_step(store, directory, snapshot_step, had_corrupt_tail)
         unlogged_steps = [step for step in unlogged_steps if step <= last_step]
         # A corrupt one may be of steps that an earlier release has discarded.
         unlogged_steps = list(filter(store.is_snapshot_intact, unlogged_steps))
@@ -244,7 +255,9 @@ def _log_snapshot_records(store: Store, directory: Directory, can_fetch: bool) -
             )
 
 
-def _find_last_loggable_step(store: Store, directory: Directory, snapshot_step: int) -> int:
+def _find_last_loggable_step(
+    store: Store, directory: Directory, snapshot_step: int, had_corrupt_tail: bool
+) -> int:
     """Return the last step whose snapshot a member of several may take for committed.
 
     A backup may have been restored beside later snapshots, up to `snapshot_step`. The mesh may
@@ -254,6 +267,11 @@ def _find_last_loggable_step(store: Store, directory: Directory, snapshot_step: 
         return head_step
     vote = read_stored_vote_state(directory)
     known_step = snapshot_step if vote.promised is None else max(vote.committed_step, head_step)
+    # A vote precedes its step's commit. Beside an undamaged log, that step may still be undecided.
+    is_log_damaged = had_corrupt_tail or head_step < vote.committed_step
+    entry = store.snapshots.read_log_entry(snapshot_step) if is_log_damaged else None
+    if entry and vote.accepted and get_record_hash(entry.record) == hash_record(vote.accepted[1]):
+        known_step = max(known_step, snapshot_step)
     has_unpruned_gradient = any(step <= head_step for step in store.gradients.list_steps())
     is_restored = has_unpruned_gradient or snapshot_step > known_step + 1
     return min(known_step, head_step + 1) if is_restored else known_step
