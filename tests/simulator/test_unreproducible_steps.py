@@ -102,3 +102,21 @@ def test_restored_majority_commits_no_other_record_than_a_reachable_member_has_l
     logs = [open_store(simulation, peer).log for peer in peers]
     logged_records = filter(None, (log.read_record(record.step) for log in logs))
     assert set(map(get_record_hash, logged_records)) == {hash_record(record)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an append detects the split")
+def test_member_that_starts_with_a_contradicting_complete_record_exits():
+    """No member has the gradient of `record`, or a snapshot whose download would append."""
+    simulation, (*others, holder) = train_mesh(3, 5, snapshot_interval_steps=1000)
+    holder.stop(loses_power=False)
+    simulation.checker.record_disk_damage(holder)
+    log, errors = open_store(simulation, holder).log, []
+    wait_for_step(simulation, log.head.step + 3, others)
+    record = simulation.checker.records[log.head.step]
+    record = replace(record, gradient_hashes=tuple(h[::-1] for h in record.gradient_hashes))
+    log.add_entries([LogEntry(record, 0.0, StoredData.GRADIENT)])
+    simulation.checker.check_start = lambda *_: None  # It would reject `record`.
+    holder.start()
+    holder.process.on_error = lambda error: (errors.append(error), holder.stop())
+    simulation.world.run_until(lambda: errors, 20)
+    assert [type(error) for error in errors] == [InputError], holder.describe_state()

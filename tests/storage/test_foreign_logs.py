@@ -16,10 +16,11 @@ from burstmesh.reference.trainer import run_reference
 from burstmesh.storage import identity
 from burstmesh.storage.files import DiskDirectory, WriteError
 from burstmesh.storage.fork_tag import IDENTITY_NAMES, ForkTag
+from burstmesh.storage.log_entries import LogEntry
 from burstmesh.storage.reader import StoredRun, read_steps
 from burstmesh.storage.votes import VoteFile
 from tests.storage.test_foreign_snapshots import SETTINGS, start_peer, write_fork
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli, write_run
 
 REFUSAL = "belongs to another fork or run"
 
@@ -156,3 +157,55 @@ def test_peer_keeps_its_tag_and_resumes_after_the_loss_of_its_identity(
     for name in IDENTITY_NAMES:
         (tmp_path / "data" / name).unlink()
     assert VoteFile(open_peer(founders_id="founders").directory, None).stored_state == state
+
+
+def open_with_corrected_founders(run, directory):
+    """A first start writes a vote, even if no member accepts its founders.toml."""
+    open_peer = partial(open_run, run, get_layout(run), directory, member_count=3)
+    open_peer(founders_id="mistaken")
+    state = write_vote(directory, 0)
+    assert VoteFile(open_peer(founders_id="corrected").directory, None).stored_state == state
+    return open_peer
+
+
+def test_data_directory_of_another_mesh_is_refused(parents, tmp_path):
+    settings = MeshSettings(worker_counts=[1, 0])
+    own, foreign = (LocalMesh(parents[0], tmp_path / n, settings).peers[0].directory for n in "ab")
+    OpenedPeer(foreign, PeerOptions()).stored.store.log.add_entries([read_first_entry(parents)])
+    shutil.copytree(foreign / "data", own / "data", dirs_exist_ok=True)
+    files = read_files(own)
+    with pytest.raises(InputError, match="belongs to another mesh"):
+        OpenedPeer(own, PeerOptions())
+    assert read_files(own) == files
+
+
+def read_first_entry(parents):
+    return LogEntry(StoredRun(parents[1] / "tagged").store.log.read_record(1), 0.0)
+
+
+def test_first_record_binds_a_directory_to_its_corrected_founders(parents, tmp_path):
+    open_peer = open_with_corrected_founders(parents[0], tmp_path)
+    open_peer(founders_id="corrected").store.log.add_entries([read_first_entry(parents)])
+    with pytest.raises(InputError, match="belongs to another mesh"):
+        open_peer(founders_id="mistaken")
+    for _ in range(2):
+        assert open_peer(founders_id="corrected").store.log.head.step == 1
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the tag keeps the first founders_id")
+def test_peer_with_corrected_founders_resumes_after_the_loss_of_its_identity(parents, tmp_path):
+    open_peer = open_with_corrected_founders(parents[0], tmp_path)
+    for name in IDENTITY_NAMES:
+        (tmp_path / "data" / name).unlink()
+    VoteFile(open_peer(founders_id="corrected").directory, None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="founders.toml has no random id")
+def test_tag_differs_between_meshes_that_are_founded_with_the_same_keys(tmp_path):
+    run_path = write_run(tmp_path)
+    run_cli("keygen", "a", "--dir", tmp_path / "keys")
+    for name in ("first", "second"):
+        shutil.copytree(tmp_path / "keys", tmp_path / name)
+        run_cli("init", run_path, "--dir", tmp_path / name, "--peer", "a=127.0.0.1:1")
+        OpenedPeer(tmp_path / name / "a", PeerOptions())
+    assert read_tag(tmp_path / "first/a") != read_tag(tmp_path / "second/a")

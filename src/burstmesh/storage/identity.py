@@ -14,6 +14,7 @@ from burstmesh.storage.files import Directory
 from burstmesh.storage.fork_tag import (
     IDENTITY_NAME,
     IDENTITY_NAMES,
+    TAGGED_FORMAT_VERSION,
     IdentityFile,
     read_identity_file,
 )
@@ -117,8 +118,11 @@ def claim_directory(
             f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
             f"there and {identity.fork_id!r} in founders.toml"
         )
-    if stored:  # It is part of the stored files' tag.
-        identity = replace(identity, founders_id=stored.founders_id)
+    corrected_id = ""
+    if stored:
+        has_steps = bool(log_fingerprint) or has_states or stored.fingerprint in vote_state
+        corrected_id = _check_founders_id(directory, stored, identity.founders_id, has_steps)
+        identity = replace(identity, founders_id=stored.founders_id)  # The files' tag includes it.
     version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
     encoded = msgspec.Raw(msgspec.json.encode(identity))
     if stored and (stored_file := read_identity_file(directory)):
@@ -131,7 +135,7 @@ def claim_directory(
             encoded = stored_file.identity
     elif not any(name.startswith(_TAGGED_PREFIXES) for name in directory.list_files()):
         version, reference_id = FORMAT_VERSION, secrets.token_hex(8) if is_reference else ""
-    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id))
+    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id, corrected_id))
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:
             temporary_name = f"partial-{name}"
@@ -140,6 +144,26 @@ def claim_directory(
             directory.sync(temporary_name)
             directory.rename(temporary_name, name)
             directory.sync(name)
+
+
+def _check_founders_id(
+    directory: Directory, stored: RunIdentity, founders_id: str, has_steps: bool
+) -> str:
+    """Return the new `corrected_founders_id`. Raise InputError if it would change with steps."""
+    stored_file = read_identity_file(directory)
+    # An earlier format has no id, or one that was derived after the loss of its identity.
+    if not stored_file or stored_file.format_version < TAGGED_FORMAT_VERSION:
+        return ""
+    stored_id = stored_file.corrected_founders_id or stored.founders_id
+    if not stored_id or founders_id in ("", stored_id):  # A reference run has none.
+        return stored_file.corrected_founders_id
+    if has_steps:
+        raise InputError(
+            f"{directory} belongs to another mesh: founders_id is {stored_id!r} there and "
+            f"{founders_id!r} for the names and certificates in founders.toml; restore this "
+            "mesh's founders.toml, or its data directory"
+        )
+    return founders_id
 
 
 def list_corrupt_identity_files(directory: Directory) -> list[str]:
