@@ -78,7 +78,7 @@ from burstmesh.net.identity import (
 from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
-from burstmesh.storage.identity import claim_directory, derive_founders_id
+from burstmesh.storage.identity import check_founders_id, claim_directory, derive_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
@@ -129,6 +129,9 @@ def fork_run(
         raise InputError(f"--fetch needs a peer's directory, but {path} has no peer.toml")
     mesh_paths = [] if is_peer_directory(path) else list_mesh_peers(path)
     stored = _open_holder(mesh_paths or [path], step)
+    if is_peer_directory(stored.path):  # The fork's files get the tag of its own founders.
+        founders_id = derive_founders_id(load_members(stored.path / FOUNDERS_FILE_NAME))
+        check_founders_id(stored.view, stored.identity, founders_id, has_steps=stored.step > 0)
     sources, new_members = mesh_paths or [path], None
     if members_path:
         new_members = _load_new_members(members_path, fetches)

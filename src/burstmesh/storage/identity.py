@@ -121,7 +121,7 @@ def claim_directory(
     corrected_id = ""
     if stored:
         has_steps = bool(log_fingerprint) or has_states or stored.fingerprint in vote_state
-        corrected_id = _check_founders_id(directory, stored, identity.founders_id, has_steps)
+        corrected_id = check_founders_id(directory, stored, identity.founders_id, has_steps)
         identity = replace(identity, founders_id=stored.founders_id)  # The files' tag includes it.
     version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
     encoded = msgspec.Raw(msgspec.json.encode(identity))
@@ -146,7 +146,7 @@ def claim_directory(
             directory.sync(name)
 
 
-def _check_founders_id(
+def check_founders_id(
     directory: Directory, stored: RunIdentity, founders_id: str, has_steps: bool
 ) -> str:
     """Return the new `corrected_founders_id`. Raise InputError if it would change with steps."""
