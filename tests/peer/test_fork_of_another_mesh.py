@@ -16,7 +16,7 @@ from tests.support.runs import create_run
 
 @pytest.fixture
 def peer_directory(tmp_path):
-    """Return a peer's directory with the `data/` of another mesh, at step 1."""
+    """Return a peer's directory with the `data/` of b/peer-0, of another mesh, at step 1."""
     run, settings = create_run(tmp_path, steps=4), MeshSettings(worker_counts=[1, 0])
     run_reference(run, tmp_path / "reference", 1, 1)
     entry = LogEntry(StoredRun(tmp_path / "reference").store.log.read_record(1), 0.0)
@@ -35,3 +35,25 @@ def test_fork_refuses_the_data_directory_of_another_mesh(tmp_path, peer_director
 def test_reader_of_log_verify_and_export_refuses_that_data_directory(peer_directory):
     with pytest.raises(InputError, match="belongs to another mesh"):
         StoredRun(peer_directory)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it compares no fork_id")
+def test_fork_refuses_the_data_directory_of_another_fork(tmp_path, peer_directory):
+    parent = tmp_path / "b" / peer_directory.name
+    fork_run(parent, 1, tmp_path / "sibling", fetches=True)
+    shutil.rmtree(parent / "data")
+    shutil.copytree(tmp_path / "sibling/data", parent / "data")
+    with pytest.raises(InputError, match="belongs to another fork"):
+        fork_run(parent, 1, tmp_path / "fork", fetches=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it checks only the holder")
+def test_fork_of_a_local_mesh_refuses_a_whole_peer_directory_of_another_mesh(tmp_path):
+    run, settings = create_run(tmp_path, steps=4), MeshSettings(worker_counts=[1, 0])
+    own = LocalMesh(run, tmp_path / "a", settings).peers[0].directory
+    with (foreign_mesh := LocalMesh(run, tmp_path / "b", settings)):
+        foreign_mesh.wait_for_step(4)
+    shutil.rmtree(own)
+    shutil.copytree(foreign_mesh.peers[0].directory, own)
+    with pytest.raises(InputError, match="another mesh"):
+        fork_run(tmp_path / "a", 4, tmp_path / "fork")
