@@ -152,21 +152,19 @@ def test_shards_without_targets_do_not_set_the_median():
     assert build_term([0, 0, 0, 1, 2, 4], 4)[1] == pytest.approx(2)
 
 
-@pytest.mark.parametrize(("long_factor", "is_outlier"), [(25, False), (5 * 17, True)])
-def test_a_shards_targets_explain_its_norm(long_factor, is_outlier):
+@pytest.mark.parametrize(("long_factor", "is_outlier"), [(15, False), (17, True), (25, True)])
+def test_a_shards_targets_do_not_change_the_limit_on_its_gradient(long_factor, is_outlier):
     factors, target_counts = [1] * 29 + [long_factor] * 3, [4] * 29 + [100] * 3
     norm, median_norm = build_term(factors, math.hypot(*factors), target_counts)
-    assert median_norm == pytest.approx(5) and (norm > 16 * median_norm) == is_outlier
+    assert median_norm == pytest.approx(1) and (norm > 16 * median_norm) == is_outlier
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its targets could explain that norm")
 def test_a_long_answer_that_is_miscomputed_sixfold_is_an_outlier():
     """Its healthy norm is 5 times the median shard's, so the wrong one is 30 times that."""
     factors, target_counts = [1] * 29 + [5, 5, 30], [4] * 29 + [100] * 3
     assert exceeds_limit(factors, target_counts, [1] * 29 + [5] * 3, target_counts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="long answers raise the limit")
 def test_a_wrong_short_answer_is_an_outlier_if_only_other_tasks_have_long_ones():
     assert exceeds_limit([17] + [1] * 31, [4] * 32, [1] * 29 + [5] * 3, [4] * 29 + [100] * 3)
 
@@ -180,22 +178,6 @@ def test_a_short_answer_does_not_hide_a_wrong_long_one_in_its_task():
     assert exceeds_limit([1, 17 * 8], [2, 128], [8, 8], [128, 128])
 
 
-def test_a_task_of_mostly_long_answers_is_no_outlier_among_tasks_of_mostly_short_ones():
-    assert not exceeds_limit([1, 20, 20], [1, 400, 400], [1, 1, 20], [1, 1, 400])
-
-
-def test_a_low_loss_of_the_long_answers_does_not_make_a_task_an_outlier_among_its_copies():
-    losses, target_counts = [28] * 11 + [2] * 5, [4] * 11 + [100] * 5
-    job = SimpleNamespace(role_id=1, shards=range(16), settings=SimpleNamespace(quantum_shift=0))
-    emitter = compute.SumEmitter(job, True, target_counts)
-    for shard, loss in enumerate(losses):
-        emitter.add_shard_norm(compute.LOSS_INDEX, shard, loss)
-    chunk = SimpleNamespace(chunk=None, index=compute.LOSS_INDEX, size=64)
-    packed = pack(np.array([sum(losses)] + [0] * 63, np.int64))
-    (term,) = decode_terms(emitter.build_term(chunk, packed, b""))
-    assert term["norm"] <= OUTLIER_FACTOR * term["median_norm"]
-
-
 @pytest.mark.parametrize("seed", range(20))
 def test_target_counts_neither_lower_the_norm_nor_raise_the_median_past_the_largest_shard(seed):
     generator = np.random.default_rng(seed)
@@ -205,6 +187,33 @@ def test_target_counts_neither_lower_the_norm_nor_raise_the_median_past_the_larg
     assert median_norm / 1.001 <= max(factors) <= norm * 1.001
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short answers set the limit")
-def test_a_healthy_long_answer_is_no_outlier_among_tasks_without_one():
-    assert not exceeds_limit([1, 20], [1, 400], [1, 1], [1, 1])
+def build_loss_term(losses, target_counts):
+    """`losses` are the shards' sums over their targets, of which a step's mean shard has 10."""
+    job = SimpleNamespace(role_id=1, shards=range(len(losses)))
+    emitter = compute.SumEmitter(job, True, [count / 10 for count in target_counts])
+    for shard, loss in enumerate(losses):
+        emitter.add_shard_norm(compute.LOSS_INDEX, shard, loss)
+    chunk = SimpleNamespace(chunk=None, index=compute.LOSS_INDEX, size=64)
+    packed = pack(np.array([sum(losses)] + [0] * 63, np.int64))
+    return decode_terms(emitter.build_term(chunk, packed, b""))[0]
+
+
+def test_a_low_loss_of_the_long_answers_does_not_make_a_task_an_outlier_among_its_copies():
+    term = build_loss_term([28] * 11 + [2] * 5, [4] * 11 + [100] * 5)
+    assert term["norm"] <= OUTLIER_FACTOR * term["median_norm"]
+
+
+@pytest.mark.parametrize("other_counts", [[1, 1], [1, 1, 400], [400, 400], [0, 0, 4]], ids=str)
+@pytest.mark.parametrize("counts", [[1], [400], [1, 400], [400, 1], [400, 400, 1]], ids=str)
+@pytest.mark.parametrize("factor", [1, 15, 17])
+def test_the_limit_on_a_loss_per_target_is_independent_of_all_target_counts(
+    factor, counts, other_counts
+):
+    term = build_loss_term([factor * counts[0], *counts[1:]], counts)
+    limit = OUTLIER_FACTOR * build_loss_term(other_counts, other_counts)["median_norm"]
+    assert (term["norm"] > limit) == (factor > 16)
+
+
+def test_a_wrong_loss_of_a_shard_without_targets_is_an_outlier():
+    term = build_loss_term([170, 10, 10], [0, 10, 10])
+    assert term["norm"] > OUTLIER_FACTOR * term["median_norm"]

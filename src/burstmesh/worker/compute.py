@@ -63,16 +63,14 @@ class Job:
 class SumEmitter:
     """Finds memory for one job's sums, on the thread that computes them."""
 
-    def __init__(self, job: Job, is_exact: bool, target_counts: Sequence[float] = ()) -> None:
+    def __init__(self, job: Job, is_exact: bool, target_shares: Sequence[float] = ()) -> None:
         """Unless `is_exact`, CPU types differ in their bits, so terms need projections.
 
-        `target_counts` has one entry for each shard, if they may differ.
+        `target_shares` has each shard's target count divided by the mean of its step's shards.
         """
-        counts = dict(zip(job.shards, target_counts or [1.0] * len(job.shards), strict=True))
-        median_count = median_low([count for count in counts.values() if count] or [1.0])
-        self._target_ratios = {shard: max(1.0, n / median_count) for shard, n in counts.items()}
-        """A shard's loss may exceed the median shard's by this, and its gradient by the root."""
-        self._ratio_sum = sum(self._target_ratios.values())
+        shares = zip(job.shards, target_shares or [1.0] * len(job.shards), strict=True)
+        self._target_shares = {shard: share or 1.0 for shard, share in shares}
+        """A shard without targets may have an auxiliary loss, and counts as an average one."""
         self._job = job
         self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
@@ -95,23 +93,17 @@ class SumEmitter:
             sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
-        unscaled_norms, ratios = self._shard_norms.pop(chunk.index, {}), self._target_ratios
-        exponent = 1.0 if chunk.index == LOSS_INDEX else 0.5
-        shard_norms = [norm / ratios[shard] ** exponent for shard, norm in unscaled_norms.items()]
-        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / self._ratio_sum
+        norms, shares = self._shard_norms.pop(chunk.index, {}), self._target_shares
+        shard_norms, total_share = list(norms.values()), float(len(shares))
+        if chunk.index == LOSS_INDEX:  # Like the logged loss, a shard's is the mean per target.
+            shard_norms = [norm / shares[shard] for shard, norm in norms.items()]
+            total_share = sum(shares.values())
+        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / total_share
         # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
         median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
         # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
         # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
-        implied_norm = sum_norm / math.sqrt(self._ratio_sum) if chunk.chunk else mean_norm
-        # Both norms refer to the shard with the most targets. So whatever the target counts, `norm`
-        # is at least the largest unscaled norm, and `median_norm` at most that or the sum's share.
-        # They have one scale, or a task whose long answers have a low loss would exceed its copies.
-        max_median_norm = max([sum_norm / len(ratios), *unscaled_norms.values()])
-        scale = max(ratios.values()) ** exponent
-        scale = min(scale, max_median_norm / median_norm) if median_norm else scale
-        norm = max(scale * max(largest_norm, implied_norm), max_median_norm)
-        median_norm *= scale
+        norm = max(largest_norm, sum_norm / math.sqrt(total_share) if chunk.chunk else mean_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 

@@ -181,8 +181,8 @@ class _JobRun:
         model = executor.run.model
         tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
         rows = (decode_row(row, model.context_length) for row in tokens)
-        target_counts = [row.target_count * row.loss_weight for row in rows]
-        self._emitter = SumEmitter(job, model.engine == "native", target_counts)
+        shares = [row.target_count * row.loss_weight / model.context_length for row in rows]
+        self._emitter = SumEmitter(job, model.engine == "native", shares)
         self._stage_chunks: set[int] = set()
         """Those of the stage whose weights the listener was last asked for."""
         self._saved_at_s = 0.0
