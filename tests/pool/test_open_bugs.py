@@ -7,13 +7,8 @@ from burstmesh.transfer.messages import Host
 from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
-from tests.pool.test_outlier_references import (
-    commit_earlier_steps,
-    create_slow_verifier_pool,
-    run_probe,
-)
 from tests.pool.test_torch_audits import CHUNKS, do_results_agree
-from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
+from tests.support.faulty_hosts import PilotPool, flip_low_bit
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
@@ -50,14 +45,3 @@ def test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum(tmp_pat
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
 def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch_on_another_cpu_type():
     assert not do_results_agree(CHUNKS, 1.1 * CHUNKS, cpu_types=("a", "b"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit shows the shards' fall")
-def test_outlier_that_equals_an_old_sample_is_audited_although_the_commits_are_steady():
-    simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)
-    run_probe(simulated, 1)
-    simulated.corruptions[simulated.machines[0]] = scale_values(256)
-    commit_earlier_steps(simulated, 9)
-    simulated.start_step(9)
-    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
-    assert not simulated.sums

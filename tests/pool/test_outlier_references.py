@@ -1,7 +1,7 @@
 """Faulty hosts do not set the reference for outliers. `finish_step` checks every sum."""
 
 import itertools
-from types import SimpleNamespace
+from functools import cache
 
 import pytest
 from msgspec.structs import replace
@@ -346,17 +346,22 @@ def test_overdue_hosts_with_one_fault_do_not_confirm_each_others_outlier(
     assert not simulated.sums
 
 
-def commit_earlier_steps(simulated, step, get_norms=lambda _: (5.0, 1.0)):
-    """Other labs commit the steps before `step`, with the loss and gradient norm of `get_norms`."""
-    for earlier_step in range(1, step):
-        loss, norm = get_norms(earlier_step)
-        record = SimpleNamespace(step=earlier_step, loss=loss, gradient_norm=norm)
-        simulated.pool.handle_commit(record)
+@cache
+def compute_healthy_report():
+    simulated = create_pool(1, [1])
+    simulated.run_step()
+    return simulated.pool.norms.reports[0]
+
+
+def report_remote_medians(simulated, step, **changes):
+    """Another lab has delivered `step` with norms of 12 bits. Step 0 has no medians."""
+    reports = [replace(compute_healthy_report(), step=step, **changes)] * bool(step)
+    simulated.pool.norms.list_remote_reports = lambda: reports
 
 
 def run_probe(simulated, step):
     """Return whether an assignment is delivered before other labs end its step, or the 7 next."""
-    commit_earlier_steps(simulated, step)
+    report_remote_medians(simulated, step - 1)
     simulated.start_step(step)
     simulated.advance_time(1.5 * SHARD_S)
     is_delivered = simulated.is_step_finished
@@ -374,14 +379,12 @@ def create_slow_verifier_pool(verifier_slowdown, get_bits=lambda _: 12, audit_fr
     return simulated
 
 
-@pytest.mark.parametrize(("verifier_slowdown", "late_count"), [(5, 1), (12, 2), (20, 3)])
-def test_a_pool_whose_first_audit_is_cancelled_delivers_later_steps_in_time(
-    verifier_slowdown, late_count
-):
+@pytest.mark.parametrize("verifier_slowdown", [5, 12, 20])
+def test_a_pool_whose_first_audit_is_cancelled_delivers_later_steps_in_time(verifier_slowdown):
     simulated = create_slow_verifier_pool(verifier_slowdown)
-    outcomes = [run_probe(simulated, 1 + 8 * index) for index in range(late_count + 1)]
-    assert outcomes == [False] * late_count + [True]
+    assert not run_probe(simulated, 1) and run_probe(simulated, 9)
     assert max(simulated.run_step() for _ in range(4)) < 1.5 * SHARD_S
+    simulated.advance_time(verifier_slowdown * SHARD_S)
     assert simulated.counters["verification"] == 1 and not simulated.counters["hold"]
 
 
@@ -403,7 +406,7 @@ def run_steps_of_other_labs(simulated, step_count):
     """Return for each step whether the pool has delivered before other labs ended it."""
     outcomes = []
     for _ in range(step_count):
-        commit_earlier_steps(simulated, simulated.step_id.step + 1)
+        report_remote_medians(simulated, simulated.step_id.step)
         simulated.start_step()
         simulated.advance_time(1.5 * SHARD_S)
         outcomes.append(simulated.is_step_finished)
@@ -430,29 +433,37 @@ def test_a_lone_host_is_overdue_again_once_its_slow_verifier_gives_no_verdict():
     assert run_steps_of_other_labs(simulated, 24)[20:] == [False] * 4
 
 
-@pytest.mark.parametrize(
-    ("step", "factor", "later_norms"),
-    [
-        (9, 5, (5.0, 1.0)),
-        (9, 20, (5.0, 1.0)),
-        (30, 256, (5.0, 1.0)),
-        pytest.param(9, 256, (2.0, 1.0), id="lower loss"),
-        pytest.param(9, 256, (5.0, 0.4), id="lower gradient norm"),
-        pytest.param(9, 256, None, id="no commit"),
-    ],
-)
-def test_a_cancelled_steps_audit_confirms_no_other_norms_and_no_much_later_step(
-    step, factor, later_norms
-):
+@pytest.mark.parametrize("has_remote_medians", [False, True])
+@pytest.mark.parametrize(("step", "factor"), [(9, 20), (9, 256), (30, 256)])
+def test_a_cancelled_steps_audit_confirms_no_later_outlier(step, factor, has_remote_medians):
     """With a factor of 256, the wrong norms equal those of the audit."""
     simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)
     assert not run_probe(simulated, 1) and simulated.counters["verification"] == 1
-    if later_norms:
-        commit_earlier_steps(simulated, step, lambda s: (5.0, 1.0) if s == 1 else later_norms)
+    report_remote_medians(simulated, step - 1 if has_remote_medians else 0)
+    assert_outlier_is_audited(simulated, step, factor)
+
+
+def assert_outlier_is_audited(simulated, step, factor):
     simulated.corruptions[simulated.machines[0]] = scale_values(factor)
     simulated.start_step(step)
     simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
     assert not simulated.sums
+
+
+@pytest.mark.parametrize(
+    ("report_step", "changes"),
+    [
+        pytest.param(6, {}, id="old step"),
+        pytest.param(10, {}, id="later step"),
+        pytest.param(8, {"scale_hash": 0}, id="other settings"),
+        pytest.param(8, {"loss_norm": 1e-9}, id="lower loss"),
+        pytest.param(8, {"gradient_norm": 1e-9}, id="lower gradient norm"),
+    ],
+)
+def test_only_comparable_medians_of_other_labs_replace_an_audit(report_step, changes):
+    simulated = create_slow_verifier_pool(5)
+    report_remote_medians(simulated, report_step, **changes)
+    assert_outlier_is_audited(simulated, 9, 5)
 
 
 @pytest.mark.parametrize("factor", [1, 100])

@@ -51,8 +51,9 @@ def test_simulator_finds_a_pool_that_does_not_wait_for_audits(monkeypatch):
     assert any(failure.startswith("P2") for failure in failures)
 
 
-def test_every_pool_learns_the_norms_of_each_commit():
+def test_every_pool_learns_the_medians_of_other_labs():
     lab = FaultyLab(3, is_leader=False, is_healthy=True)
     peers = [lab.peer, *lab.others]
     lab.simulation.require_step("a healthy mesh", 3, lambda: peers)
-    assert all(peer.pool._audits.norms._committed_norms.keys() >= {1, 2, 3} for peer in peers)
+    assert all(peer.pool.norms.reports for peer in peers)
+    assert all(all(p.pool.norms.get_remote_limits(p.pool.context.run, 4)) for p in peers)

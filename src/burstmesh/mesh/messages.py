@@ -11,6 +11,7 @@ from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
+from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.partial import StepId
@@ -267,6 +268,7 @@ class PoolReport(_Report, frozen=True):
     usage: PoolUsage = PoolUsage()
     later_steps: dict[int, tuple[ShardRange, ...]] = msgspec.field(default_factory=dict)
     """The steps after `working_step` that the pool has begun, with their completed assignments."""
+    medians: tuple[MedianReport, ...] = ()
 
     def has_begun(self, step: int) -> bool:
         return self.working_step >= step or step in self.later_steps

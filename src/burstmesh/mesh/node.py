@@ -45,6 +45,7 @@ from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
 from burstmesh.mesh.ticker import Ticker
+from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer
 from burstmesh.storage.store import RestoredState, Store
@@ -70,6 +71,7 @@ class MeshNode:
         self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
+        self.get_pool_medians: Callable[[], tuple[MedianReport, ...]] = tuple
         self.load = LoadReport()
         """These three are announced in heartbeats, for the accounting of work."""
         self.is_vote_only = False
@@ -362,4 +364,5 @@ class MeshNode:
             is_vote_only=self.is_vote_only or not self.contribution.can_compute,
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
+            medians=self.get_pool_medians(),
         )

@@ -1,7 +1,7 @@
 """Assembles a peer from its pool and its mesh node, for the real process and the simulator."""
 
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import Launcher
@@ -16,7 +16,6 @@ from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
-from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import SharedMemory
@@ -63,13 +62,11 @@ class PeerCore:
             pool_setup.evidence_storage,
         )
         pool = external_pool or self.pool
-
-        def handle_commit(record: StepRecord) -> None:
-            self.pool.handle_commit(record)
-            ports.on_commit(record)
-
-        node_ports = replace(ports, on_commit=handle_commit)
-        self.node = MeshNode(settings, node_ports, pool, membership, store, restored, vote_file)
+        self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
+        self.node.get_pool_medians = lambda: self.pool.norms.reports
+        self.pool.norms.list_remote_reports = lambda: [
+            report for h in self.node.neighbors.reachable.values() for report in h.pool.medians
+        ]
         EvidenceReplica(self.node, self.pool.manager, membership.own_member)
         # No member may have heard the previous process's retractions.
         ledger = self.pool.manager.ledger

@@ -20,6 +20,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.auditor import AuditState
 from burstmesh.pool.audits.canary import CanaryMonitor, ComputeCanary
 from burstmesh.pool.audits.deliveries import DeliveryLog
+from burstmesh.pool.audits.outliers import NormHistory
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import VERIFIER_ID_PREFIX, Verifier
@@ -42,7 +43,6 @@ from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
 from burstmesh.training.partial import StepId
-from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
 from burstmesh.transfer.budget import MemoryPlan
@@ -218,8 +218,9 @@ class Pool:
         self.manager.ledger.readmit_host(name)
         self._reconcile_soon()
 
-    def handle_commit(self, record: StepRecord) -> None:
-        self._audits.norms.add_commit(record)
+    @property
+    def norms(self) -> NormHistory:
+        return self._audits.norms
 
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""

@@ -470,13 +470,18 @@ class Auditor:
         return _is_recurring(sample)
 
     def _cancel_reference_audits(self) -> None:
-        """A recent sample with about the same norms replaces them."""
+        """Other labs' medians replace them, or a slow verifier would make every probe late."""
         for assignment, state in self._open.items():
             audits = [a for a in state.audits.values() if a.reason == _NO_REFERENCE_REASON]
             if not audits:
                 continue
-            norms = [max(map(get_norm, state.audits.values())) for get_norm in _WHOLE_NORM_GETTERS]
-            if self._shared.norms.matches_sample(self._context.run, assignment.step, norms):
+            loss_limit, gradient_limit = self._shared.norms.get_remote_limits(
+                self._context.run, assignment.step
+            )
+            if all(
+                audit.terms.loss_norm <= loss_limit and audit.terms.gradient_norm <= gradient_limit
+                for audit in state.audits.values()
+            ):
                 for audit in audits:
                     audit.reason = None
 
@@ -614,11 +619,6 @@ class Auditor:
                 self._discard_overdue_repetition(smallest)
         context = self._context
         is_whole = audit.tests_all_stages(audit.original, len(context.chunks))
-        is_reference = audit is self._shared.sample and audit.reason == _NO_REFERENCE_REASON
-        if is_whole and is_reference:
-            norms = [get_norm(audit) for get_norm in _WHOLE_NORM_GETTERS]
-            steps = audit.step_id.step, context.step_id.step
-            self._shared.norms.add_sample(context.run, *steps, norms)
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
             self._shared.rotation.add_confirmation(audit)
             if audit.is_training:

@@ -1,28 +1,33 @@
 """Finds the terms whose loss or gradient norm is far above the median shard's."""
 
 import math
+import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from statistics import median_low
 from typing import TypeAlias
 
+import msgspec
+
 from burstmesh.config.run import BatchConfig, ModelConfig, RunConfig
 from burstmesh.pool.audits.terms import Term
-from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
 _MAX_AGE_STEPS = 2
 """With two open steps, the previous one may be undelivered. Older medians may be far too high."""
-_MAX_SAMPLE_AGE_STEPS = 16
-"""Counted from a sample's verdict. The mesh probes a pool without shards in every eighth step."""
-_MAX_SAMPLE_RATIO = 2.0
-"""A wrong norm within this factor of a sample's is an outlier only if the true one fell 8-fold.
-The committed loss and gradient norm may fall by this factor too."""
-_MAX_COMMIT_COUNT = 256
 
 _Scale: TypeAlias = tuple[BatchConfig, ModelConfig]
 """The settings on which the size of a shard's norms depends."""
+
+
+class MedianReport(msgspec.Struct, frozen=True, array_like=True):
+    """The median shard's norms in an assignment that a pool has delivered, for the other labs."""
+
+    step: int
+    scale_hash: int
+    loss_norm: float
+    gradient_norm: float
 
 
 class NormReference:
@@ -85,15 +90,9 @@ class NormHistory:
         """The step of each open assignment."""
         self._medians: dict[int, tuple[_Scale, dict[int, float]]] = {}
         """An amendment may be withdrawn, so each entry has the scale with which it was computed."""
-        self._sample: tuple[_Scale, int, int, Sequence[float]] | None = None
-        """The latest confirmed one: its scale, its step, that of its verdict, and its norms."""
-        self._committed_norms: dict[int, tuple[float, float]] = {}
-        """The loss and the gradient norm of the latest steps, whichever labs computed them."""
-
-    def add_commit(self, record: StepRecord) -> None:
-        self._committed_norms[record.step] = record.loss, record.gradient_norm
-        if len(self._committed_norms) > _MAX_COMMIT_COUNT:
-            del self._committed_norms[next(iter(self._committed_norms))]
+        self.reports: tuple[MedianReport, ...] = ()
+        """Of the latest two steps, since one of them may be later than another lab's."""
+        self.list_remote_reports: Callable[[], Iterable[MedianReport]] = tuple
 
     def awaits_reference(self, run: RunConfig, step: int) -> bool:
         """Return whether `step` has no reference, and an earlier step is still being computed."""
@@ -110,34 +109,25 @@ class NormHistory:
         if len(medians) > 1:
             self._medians[step] = _get_scale(run, step), self._get_latest(run, step) | medians
             self._medians = dict(sorted(self._medians.items())[-4:])
+            loss_norm = medians.get(0, 0.0)
+            gradient_norm = math.hypot(*(norm for index, norm in medians.items() if index))
+            report = MedianReport(step, _hash_scale(run, step), loss_norm, gradient_norm)
+            self.reports = (*[r for r in self.reports if r.step != step][-1:], report)
 
-    def add_sample(
-        self, run: RunConfig, step: int, verdict_step: int, norms: Sequence[float]
-    ) -> None:
-        self._sample = _get_scale(run, step), step, verdict_step, norms
+    def get_remote_limits(self, run: RunConfig, step: int) -> tuple[float, float]:
+        """Return the limits that other labs' medians set on the loss and on the gradient norm.
 
-    def matches_sample(self, run: RunConfig, step: int, norms: Sequence[float]) -> bool:
-        """Return whether `norms` are close to those of a recently confirmed sample."""
-        if not self._sample:
-            return False
-        scale, sample_step, verdict_step, sample_norms = self._sample
-        is_recent = abs(step - verdict_step) <= _MAX_SAMPLE_AGE_STEPS
-        are_close = all(
-            sample_norm / _MAX_SAMPLE_RATIO <= norm <= sample_norm * _MAX_SAMPLE_RATIO
-            for norm, sample_norm in zip(norms, sample_norms, strict=True)
-        )
-        is_comparable = scale == _get_scale(run, step) and self._is_steady(sample_step, step)
-        return is_recent and are_close and is_comparable
-
-    def _is_steady(self, first_step: int, step: int) -> bool:
-        """Return whether the committed steps show that the norms have not fallen until `step`."""
-        if abs(step - first_step) <= _MAX_AGE_STEPS:
-            return True
-        recent_steps = range(step - 1, step - _MAX_AGE_STEPS - 2, -1)
-        latest = next(filter(None, map(self._committed_norms.get, recent_steps)), None)
-        if not (latest and (first := self._committed_norms.get(first_step))):
-            return False
-        return all(a <= _MAX_SAMPLE_RATIO * b for a, b in zip(first, latest, strict=True))
+        They are 0 if no lab has medians that are comparable with the norms of `step`.
+        """
+        reports = [
+            report
+            for report in self.list_remote_reports()
+            if 0 <= step - report.step <= _MAX_AGE_STEPS
+            and report.scale_hash == _hash_scale(run, step)
+        ]
+        loss_norm = median_low([report.loss_norm for report in reports] or [0.0])
+        gradient_norm = median_low([report.gradient_norm for report in reports] or [0.0])
+        return OUTLIER_FACTOR * loss_norm, OUTLIER_FACTOR * gradient_norm
 
     def _get_latest(self, run: RunConfig, step: int, min_age_steps: int = 0) -> dict[int, float]:
         """Return the latest medians that are comparable with the norms of `step`, if any are."""
@@ -151,3 +141,9 @@ class NormHistory:
 def _get_scale(run: RunConfig, step: int) -> _Scale:
     settings = run.get_settings(step)
     return settings.batch, settings.model
+
+
+def _hash_scale(run: RunConfig, step: int) -> int:
+    """The model's other fields cannot be amended, and may have paths that differ between labs."""
+    batch, model = _get_scale(run, step)
+    return zlib.crc32(msgspec.json.encode((batch, model.context_length, model.rope_theta)))
