@@ -1,7 +1,11 @@
 """The verifier and the workers on the peer's machine share a fault that no canary shows."""
 
+from unittest.mock import Mock
+
 import pytest
 
+from burstmesh.peer import worker_access
+from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.transfer.messages import Host
 from tests.pool.test_doubt import drop_undecided_mismatch, list_attempts
 from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, start_pool
@@ -138,3 +142,106 @@ def test_a_host_with_one_wrong_sample_is_excluded_once_a_third_agrees_with_the_v
         simulated.run_step()
     assert simulated.counters["audit_mismatch"] == 1
     assert simulated.get_excluded_hosts() == [faulty.name]
+
+
+REQUIRED_AUDITS = pytest.mark.parametrize(
+    ("audit_fraction", "corrupt_values"), [(1, flip_low_bit), (0.01, scale_values(100))]
+)
+
+
+def assert_mismatch_precedes_sums(simulated):
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
+
+
+@REQUIRED_AUDITS
+@pytest.mark.parametrize("is_local_worker_killed", [False, True])
+def test_the_peers_machine_does_not_confirm_itself_while_remote_workers_restart(
+    audit_fraction, corrupt_values, is_local_worker_killed
+):
+    simulated = PilotPool(1, [1], get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    simulated.set_verifier_launch_delay(0)
+    peer_machine, (remote,) = simulated.add_local_workers(1), simulated.machines
+    simulated.run_step()
+    simulated.corruptions[peer_machine] = corrupt_values
+    simulated.kill_workers(remote)
+    simulated.start_step()
+    simulated.advance_time(3 * SHARD_S)
+    assert simulated.totals and not simulated.sums
+    if is_local_worker_killed:
+        simulated.kill_workers(peer_machine)
+    simulated.start_worker(remote)
+    assert_mismatch_precedes_sums(simulated)
+
+
+@REQUIRED_AUDITS
+def test_a_suspect_host_audits_the_peers_machine_if_there_is_no_other(
+    audit_fraction, corrupt_values
+):
+    simulated = PilotPool(1, [], get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    peer_machine = simulated.add_local_workers(1)
+    simulated.run_step()
+    simulated.corruptions[peer_machine] = corrupt_values
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    simulated.add_machine(1)
+    manager = simulated.pool.manager
+    manager.add_suspects([list(manager.ready)[-1]], "failed a disputed canary")
+    assert_mismatch_precedes_sums(simulated)
+
+
+def test_the_peers_machine_continues_alone_if_the_remote_workers_do_not_return():
+    simulated = PilotPool(1, [1], audit_fraction=1)
+    simulated.set_verifier_launch_delay(0)
+    simulated.add_local_workers(1)
+    simulated.run_step()
+    simulated.kill_workers(simulated.machines[0])
+    assert simulated.run_step() < RESTART_TIMEOUT_S + 2 * SHARD_S
+    assert simulated.run_step() < 3 * SHARD_S
+
+
+@pytest.mark.parametrize("is_pilot_remote", [False, True])
+def test_the_peers_machine_waits_for_the_first_worker_of_a_connected_pilot(is_pilot_remote):
+    simulated = PilotPool(1, [], audit_fraction=1)
+    simulated.set_verifier_launch_delay(0)
+    simulated.add_local_workers(1)
+    manager = simulated.pool.manager
+    manager._start_deadline = None  # As if the peer had launched that worker.
+    manager.expect_external_worker()
+    simulated.start_step()
+    simulated.advance_time(2 * SHARD_S)
+    assert "waits for a remote worker" in simulated.pool.get_status().waiting_for
+    (simulated.add_machine if is_pilot_remote else simulated.add_local_workers)(1)
+    assert manager.get_restart_deadline() is None
+    simulated.finish_step()
+
+
+@pytest.mark.parametrize(("name", "call_count"), [("pilot", 1), ("launched-1", 0)])
+def test_a_deferred_handshake_of_a_pilot_announces_a_worker(monkeypatch, name, call_count):
+    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
+    transport, pool = Mock(), Mock()
+    access = worker_access.WorkerAccess(Mock(), Mock(), transport, "127.0.0.1:1")
+    assert transport.is_worker_deferred(Mock(subject={"commonName": name}))
+    access.update_pilots(Mock(), pool)
+    assert pool.manager.expect_external_worker.call_count == call_count
+
+
+@REQUIRED_AUDITS
+@pytest.mark.parametrize("fraction", [0.1, 0.6])
+def test_the_only_remote_host_audits_a_local_retry_of_its_own_task(
+    audit_fraction, corrupt_values, fraction
+):
+    simulated = PilotPool(1, [1], get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    simulated.set_verifier_launch_delay(0)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    simulated.advance_time(fraction * SHARD_S)
+    simulated.corruptions[simulated.add_local_workers(0)] = corrupt_values
+    (remote,) = simulated.machines
+    simulated.kill_workers(remote)
+    simulated.add_local_workers(1)
+    simulated.wait_until(lambda: simulated.counters["retry"])
+    simulated.start_worker(remote)
+    delivered_count = len(simulated.sums)
+    simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])
+    assert len(simulated.sums) <= delivered_count

@@ -36,6 +36,7 @@ from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
 from burstmesh.pool.audits.canary import ComputeCanary
+from burstmesh.pool.launches import ID_PREFIX
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
@@ -57,6 +58,8 @@ class WorkerAccess:
         self._own_digests: set[str] | None = set()
         """Those of the credentials that this process has issued, until it admits all others."""
         self._pending_renewer: CredentialRenewer | None = None
+        self._has_external_connection = False
+        """Whether a pilot or a worker that no peer launched has begun a handshake."""
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
@@ -99,6 +102,8 @@ class WorkerAccess:
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
         pool.manager.is_run_finished = node.completion.is_confirmed
         self.release_pilots(node)
+        if self._has_external_connection:
+            pool.manager.expect_external_worker()
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))
         if is_receiving_paused():
@@ -110,6 +115,8 @@ class WorkerAccess:
             self.pilots.announce_finished_run()
 
     def _is_worker_deferred(self, certificate: RemoteCertificate) -> bool:
+        name = certificate.subject.get("commonName", "")
+        self._has_external_connection |= not name.startswith(ID_PREFIX)
         digests = self._own_digests
         return digests is not None and certificate.subject.get("serialNumber") not in digests
 

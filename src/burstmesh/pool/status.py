@@ -143,6 +143,8 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
         progress = verifier.describe_progress()
         if audit.task and audit is not verifier.audit:
             progress = _describe_task(relays, audit.task)
+        elif audit.awaits_host:
+            progress = "waits for a remote worker"
         return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
     sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
     if not any(source.missing and not source.parents for source in sources):

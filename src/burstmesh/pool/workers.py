@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 
@@ -40,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
+RESTART_TIMEOUT_S = 30.0
+"""How long an audit of the peer's machine waits for a remote worker to start or restart."""
 _MAX_CPU_SET_COUNT = 4096
 """The hosts and machine ids of this many of the latest CPU sets are kept."""
 
@@ -81,6 +84,9 @@ class WorkerManager:
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory(context.run)
         self._function_sample = get_function_sample(context.run)
+        self._restart_deadline = -math.inf
+        self._start_deadline: float | None = None
+        """For the first worker that the peer has not launched. It may be remote."""
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
 
@@ -96,6 +102,18 @@ class WorkerManager:
         if self.ledger.list_opponents():
             return [worker for worker in workers if not self.is_on_peer_machine(worker)]
         return workers
+
+    def expect_external_worker(self) -> None:
+        """A pilot or a worker that the peer has not launched has connected. The first counts."""
+        if self._start_deadline is None:
+            self._start_deadline = self._context.get_time() + RESTART_TIMEOUT_S
+
+    def get_restart_deadline(self) -> float | None:
+        """Return until when a remote worker is expected, if none is ready."""
+        deadline = max(self._restart_deadline, self._start_deadline or -math.inf)
+        is_pending = self._context.get_time() < deadline
+        has_none = is_pending and all(map(self.is_on_peer_machine, self.list_computing()))
+        return deadline if has_none else None
 
     def is_suspended(self, worker: Worker) -> bool:
         """Return whether `worker` gets no task, because a host contradicts the peer's machine."""
@@ -164,6 +182,8 @@ class WorkerManager:
             worker.cpu_type = report.cpu_type
             self.ready[worker], worker.ready_at = None, worker.heard_at
             self.launches.handle_ready(worker.name)
+            if not (worker.name.startswith(ID_PREFIX) or worker.registration.is_aggregator):
+                self._start_deadline = -math.inf
 
     def locate_worker(self, worker: Worker, reached_beacon: str | None) -> None:
         """Set the memory domain and the machine id of a worker that has neither yet."""
@@ -179,6 +199,9 @@ class WorkerManager:
 
     def remove_worker(self, worker: Worker) -> None:
         self.get_worker_seconds()
+        is_computing = worker in self.ready and not worker.registration.is_aggregator
+        if is_computing and not (self.is_on_peer_machine(worker) or self.is_excluded(worker)):
+            self._restart_deadline = self._context.get_time() + RESTART_TIMEOUT_S
         self.connected.pop(worker.link, None)
         self.ready.pop(worker, None)
         self._neighbors.pop(worker, None)

@@ -70,6 +70,8 @@ class Audit:
     original: Result = field(init=False)
     workers: dict[Worker, None] = field(default_factory=dict)
     """All that may have affected the original."""
+    verified_workers: set[Worker] = field(default_factory=set)
+    """The remote ones, once the verifier has agreed. Their hosts may then repeat the task."""
     repetitions: dict[int, Result] = field(default_factory=dict)
     """By role id."""
     confirmed: int = 0
@@ -84,7 +86,8 @@ class Audit:
     has_overdue_repetition: bool = False
     """A worker was chosen instead of the verifier only because of `is_overdue`."""
     awaits_host: bool = False
-    """The original is of the peer's machine, and the other hosts may not compute its step yet."""
+    """The original is of the peer's machine, and the other hosts may not compute its step yet,
+    restart their workers, or have had a part in it."""
     is_deferred: bool = False
     """The verifier has not refuted such an original. A hold would keep the older step open."""
     reason: str | None = None
@@ -93,6 +96,8 @@ class Audit:
     """The repetition on a worker of the pool."""
     deadline: float | None = None
     """When the awaited repetition is late."""
+    restart_deadline: float | None = None
+    """When it stops waiting for remote workers to restart. Later restarts do not postpone that."""
 
     def __post_init__(self) -> None:
         self.original = Result(terms=self.terms)
@@ -136,7 +141,8 @@ class Audit:
 
     def list_parties(self) -> list[Worker]:
         """Return the workers of the original and of the complete repetitions."""
-        return [*self.workers, *(r.worker for r in self.list_complete() if r.worker)]
+        workers = (worker for worker in self.workers if worker not in self.verified_workers)
+        return [*workers, *(r.worker for r in self.list_complete() if r.worker)]
 
     def list_workers(self, results: Iterable[Result]) -> list[Worker]:
         """Return the workers that may have affected `results`. The verifier is none."""

@@ -8,7 +8,8 @@ or `audit_fraction = 1`.
 The verifier can compute every repetition, so no audit depends on a second host. A worker of the
 pool is tried first if the peer's machine has given one of the results, or if one verifier could
 not keep up. Two results of the peer's machine are one vote against another host: see `TieBreaker`.
-In a later open step, a result of the peer's machine waits until another host may repeat it.
+In a later open step, a result of the peer's machine waits until another host may repeat it. It also
+waits while the remote workers start or restart.
 """
 
 import logging
@@ -278,6 +279,8 @@ class Auditor:
                 self._log_mismatch(audit)
             if verdict and verdict.is_unanimous and audit.awaits_host and not verdict.has_worker:
                 audit.repetitions, audit.confirmed, audit.is_deferred = {}, 0, True
+                is_local = self._manager.is_on_peer_machine
+                audit.verified_workers = {w for w in audit.workers if not is_local(w)}
             elif verdict:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
@@ -412,12 +415,16 @@ class Auditor:
         manager, fits_plan = self._manager, len(audit.indices) <= context.plan.max_shards
         is_possible = audit.assignment in self._open and fits_plan  # The plan may have shrunk.
         is_absent = is_possible and not is_running and eligibility.are_all_absent(parties)
+        is_absent |= is_possible and self._awaits_restart(audit)
         audit.awaits_host = is_absent and any(map(manager.is_on_peer_machine, audit.workers))
         has_failed = self._verifier.last_error is not None
         audit.is_deferred = audit.awaits_host and (audit.is_deferred or has_failed)
         if is_absent:
             audit.deadline = None
             return False, audit.is_doubted or not audit.awaits_host
+        if is_possible and not has_failed and self._needs_both_machines(audit, eligibility):
+            audit.awaits_host, audit.deadline = True, None
+            return False, True
         if not (is_possible and (is_running or eligible)):
             return False, True
         is_routine = not (repetitions or self._shared.ties.can_decide(audit))
@@ -431,6 +438,29 @@ class Auditor:
             prefers_worker = audit.has_overdue_repetition = True
         is_late = now > audit.deadline
         return prefers_worker or is_late, not prefers_worker or is_late
+
+    def _needs_both_machines(self, audit: Audit, eligibility: Eligibility) -> bool:
+        """Return whether the peer's machine and every usable remote host have had a part in it.
+
+        The verifier then checks the remote part, and a remote host afterwards the local one.
+        """
+        is_local, parties = self._manager.is_on_peer_machine, audit.list_parties()
+        local = list(filter(is_local, parties))
+        return (
+            0 < len(local) < len(parties)
+            and not (audit.is_disputed or self._find_reason(audit) == _OVERDUE_REASON)
+            and all(map(is_local, eligibility.iterate_workers(parties)))
+            and not all(map(is_local, eligibility.iterate_workers(local)))
+        )
+
+    def _awaits_restart(self, audit: Audit) -> bool:
+        """Otherwise the peer's machine would confirm its own result. A mere sample may do that."""
+        manager, deadline = self._manager, self._manager.get_restart_deadline()
+        if deadline is None or not any(map(manager.is_on_peer_machine, audit.workers)):
+            return False
+        audit.restart_deadline = audit.restart_deadline or deadline
+        is_expired = self._context.get_time() >= audit.restart_deadline
+        return not is_expired and self._find_reason(audit) != _OVERDUE_REASON
 
     def _discard_overdue_repetition(self, audit: Audit) -> None:
         """Two hosts may share a fault, so any other reason for `audit` needs the verifier."""
