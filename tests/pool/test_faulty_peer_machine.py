@@ -6,7 +6,7 @@ import pytest
 
 from burstmesh.peer import worker_access
 from burstmesh.pool.workers import RESTART_TIMEOUT_S
-from burstmesh.transfer.messages import Host
+from burstmesh.transfer.messages import CpuSet, Host
 from tests.pool.test_doubt import drop_undecided_mismatch, list_attempts
 from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, start_pool
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
@@ -245,3 +245,19 @@ def test_the_only_remote_host_audits_a_local_retry_of_its_own_task(
     delivered_count = len(simulated.sums)
     simulated.wait_until(lambda: simulated.is_step_finished or simulated.counters["audit_mismatch"])
     assert len(simulated.sums) <= delivered_count
+
+
+def test_a_slow_remote_host_gets_the_time_to_sample_the_peers_machine():
+    simulated = PilotPool(1, [], audit_fraction=0.5, has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    peer_machine = simulated.add_local_workers(1)
+    simulated.run_step()
+    simulated.add_machine(0).cost_factor = 12
+    simulated.machines[0].cpu_set, simulated.machines[0].core_count = CpuSet("slow", 1), 1
+    simulated.start_worker(simulated.machines[0])
+    last_size, simulated.allows_wrong_sum = simulated.pool.context.chunks[-1].size, lambda _: True
+    simulated.corruptions[peer_machine] = lambda v: len(v) == last_size and flip_low_bit(v)
+    for _ in range(8):
+        if not simulated.counters["audit_mismatch"]:
+            attempt_step(simulated)
+    assert simulated.counters["audit_mismatch"] and simulated.counters["attempt_cancelled"]

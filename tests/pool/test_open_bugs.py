@@ -7,7 +7,7 @@ from burstmesh.transfer.messages import Host
 from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
-from tests.pool.test_torch_audits import CHUNKS, do_results_agree
+from tests.pool.test_torch_audits import CHUNKS, create_audit, create_term, do_results_agree
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 
 
@@ -40,6 +40,29 @@ def test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum(tmp_pat
     simulated.run_step()
     simulated.corruptions[simulated.add_machine(1, FAULTY_HOST)] = flip_low_bit
     simulated.run_step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host has one sample in a turn")
+def test_last_sampled_worker_of_a_host_is_found_within_one_turn():
+    step_counts = []
+    for faulty_index in range(3):
+        simulated = PilotPool(3, [3], audit_fraction=1 / 6, has_earlier_norms=True)
+        simulated.run_step()
+        faulty = simulated.list_workers(simulated.machines[0])[faulty_index]
+        faulty.compute.corrupt_values = flip_low_bit
+        while not simulated.counters["audit_mismatch"]:
+            simulated.run_unchecked_step()
+        step_counts.append(simulated.step_id.step - 1)
+    assert max(step_counts) <= 2 + 2  # A turn, and the time for the verdict.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model may be irreproducible")
+def test_three_differing_results_of_a_custom_model_confirm_nothing():
+    audit = create_audit(1.1 * CHUNKS, CHUNKS, cpu_types=("a", "a"))
+    audit.is_custom = True
+    for gradient_index, values in enumerate(1.11 * CHUNKS):
+        audit.add_repeated_term(2, None, gradient_index, create_term(values), "a")
+    assert not audit.find_verdict()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")

@@ -1,12 +1,14 @@
 """Audits of the torch engine, whose bits differ among CPU types, compare signed projections."""
 
 import dataclasses
+import itertools
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from burstmesh.pool.audits import auditor
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.terms import Term, TermTable
 from burstmesh.pool.sources import Assignment
@@ -157,8 +159,9 @@ def test_a_verifier_of_another_cpu_type_confirms_neither_of_two_differing_hosts(
 
 @pytest.mark.parametrize(("peer_type", "cpu_types"), [("a", "a"), ("a", "aaa"), ("b", "aa")])
 def test_a_model_whose_low_bits_are_random_is_compared_with_the_tolerance(
-    create_torch_pool, peer_type, cpu_types
+    create_torch_pool, monkeypatch, peer_type, cpu_types
 ):
+    monkeypatch.setattr(auditor, "Audit", lambda *fields: Audit(*fields[:-1], is_custom=True))
     simulated, generator = create_torch_pool(peer_type, cpu_types), np.random.default_rng(0)
 
     def add_noise(values):
@@ -171,6 +174,23 @@ def test_a_model_whose_low_bits_are_random_is_compared_with_the_tolerance(
         simulated.run_step()
     assert simulated.counters["audit_mismatch"] and not simulated.counters["faulty_worker"]
     assert not (simulated.failures or simulated.pool.get_status().suspect_hosts)
+
+
+@pytest.mark.parametrize("cpu_types", ["a", "aa"])
+def test_three_differing_results_of_a_built_in_model_confirm_no_wrong_sum(
+    create_torch_pool, cpu_types
+):
+    simulated, offsets = create_torch_pool("a", cpu_types), itertools.count(1)
+
+    def add_offset(values):
+        values[0] += next(offsets)
+
+    simulated.corruptions |= dict.fromkeys(
+        [simulated.machines[0], simulated.add_local_workers(0)], add_offset
+    )
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["verification"] > 3)
+    assert not simulated.sums
 
 
 @pytest.mark.parametrize("cpu_types", ["aaa", "abb"])

@@ -63,6 +63,8 @@ class Audit:
     attempt_input: AttemptInput
     is_exact: bool
     """Whether healthy hosts compute equal bits. Otherwise only those of one CPU type do."""
+    is_custom: bool = False
+    """Only a custom model may be irreproducible. Otherwise differing results show a fault."""
     is_reproducible: bool = True
     """False once several results of one CPU type all differ, so that only the tolerance counts."""
     terms: TaskTerms = field(default_factory=TaskTerms)
@@ -174,7 +176,8 @@ class Audit:
     def find_verdict(self) -> Verdict | None:
         """Return two complete results that agree, and those that contradict both."""
         results = [self.original, *self.list_complete()] if self.original.is_complete else []
-        self._update_reproducibility(results)
+        if self.is_custom:
+            self._update_reproducibility(results)
         for pair in itertools.combinations(results, 2):
             if self._do_results_agree(*pair):
                 losers = [

@@ -368,7 +368,8 @@ class Auditor:
             attempt_input = assignment.build_input(context, indices, (), context.create_id())
             is_exact = context.run.model.engine == "native"
             fields = (self._step.step_id, self._step.generation, attempt_input, is_exact)
-            audit = audits[indices] = Audit(assignment, indices, *fields)
+            is_custom = context.run.model.family == "custom"
+            audit = audits[indices] = Audit(assignment, indices, *fields, is_custom)
         for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
             audit.workers[worker] = None
             for role_id, result in list(audit.repetitions.items()):
@@ -407,12 +408,15 @@ class Auditor:
         not postpone the deadline.
         """
         context, scheduler, now = self._context, self._scheduler, self._context.get_time()
-        deadline = now + scheduler.get_audit_timeout_s()
+        manager = self._manager
+        is_local_sample = audit.is_overdue and all(map(manager.is_on_peer_machine, audit.workers))
+        factor = self._shared.rotation.local_timeout_factor if is_local_sample else 1
+        deadline = now + factor * scheduler.get_audit_timeout_s()
         audit.deadline = min(deadline, audit.deadline or deadline)
         parties, repetitions = audit.list_parties(), audit.list_complete()
         is_running = audit.task is not None and audit.task.role is not None
         eligible = None if is_running else next(eligibility.iterate_workers(parties), None)
-        manager, fits_plan = self._manager, len(audit.indices) <= context.plan.max_shards
+        fits_plan = len(audit.indices) <= context.plan.max_shards
         is_possible = audit.assignment in self._open and fits_plan  # The plan may have shrunk.
         is_absent = is_possible and not is_running and eligibility.are_all_absent(parties)
         is_absent |= is_possible and self._awaits_restart(audit)
@@ -650,12 +654,19 @@ class Auditor:
         context = self._context
         is_whole = audit.tests_all_stages(audit.original, len(context.chunks))
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
-            self._shared.rotation.add_confirmation(audit)
+            if not (self._has_late_host(audit) and self._shared.rotation.extend_local_timeout()):
+                self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
                 if audit is self._shared.sample:
                     self._shared.rotation.add_sample_verdict(audit, _is_recurring(audit))
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
+
+    def _has_late_host(self, audit: Audit) -> bool:
+        """Return whether the overdue peer's machine has confirmed itself beside a usable host."""
+        is_required = audit.is_overdue and audit.assignment in self._open
+        is_local = all(map(self._manager.is_on_peer_machine, audit.list_parties()))
+        return is_required and is_local and bool(self._list_local_audits([audit]))
 
 
 def _is_recurring(audit: Audit) -> bool:

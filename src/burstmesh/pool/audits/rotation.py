@@ -14,12 +14,16 @@ _UNCONFIRMED_STEP = -(1 << 40)
 """Makes a machine overdue at its first task."""
 _MAX_SAMPLE_STEPS = 16
 """How long a slow verifier may take for a sample of a pool's only machine."""
+_MAX_TIMEOUT_FACTOR = 16
+"""A host that needs even longer for an audit counts as hung."""
 
 
 class SampleRotation:
     """Held-out tasks have no backward pass, so a machine has a separate turn for those."""
 
     def __init__(self, context: PoolContext, ledger: EvidenceLedger) -> None:
+        self.local_timeout_factor = 1
+        """Multiplies a remote host's timeout for an overdue audit of the peer's machine."""
         self._context = context
         self._ledger = ledger
         self._credit_shards = 0.0
@@ -52,6 +56,12 @@ class SampleRotation:
             if is_recent and machine_id == worker.machine_id:
                 return False
         return self.count_unsampled_steps(worker, audit) > turn_steps
+
+    def extend_local_timeout(self) -> bool:
+        """Return False at the limit. Otherwise the peer's machine stays overdue."""
+        is_below_limit = self.local_timeout_factor < _MAX_TIMEOUT_FACTOR
+        self.local_timeout_factor = min(2 * self.local_timeout_factor, _MAX_TIMEOUT_FACTOR)
+        return is_below_limit
 
     def add_sample_verdict(self, audit: Audit, was_cancelled: bool) -> None:
         """The verifier counts as slow once a required audit has outlasted its assignment."""
