@@ -4,8 +4,8 @@
 - **Symptom:** one lab restored `data/`, with its `identity`, from another mesh of the same run.toml. All members fetched and committed
   that mesh's steps, with an amendment that none had approved.
 - **Cause:** `claim_directory` replaced the `founders_id` of `founders.toml` by the stored one, without comparing them.
-- **Fix:** format 5 refuses another `founders_id` if the directory has a logged or accepted record, or a snapshot. Before that, it stores
-  the new id as `corrected_founders_id`. Addresses and `members.toml` do not affect the id.
+- **Fix:** format 5 refuses another `founders_id` if the directory has a logged or accepted record, or a snapshot. Before that, it
+  [adopts the new id](corrected-founders-make-own-votes-foreign.md). Addresses and `members.toml` do not affect the id.
 - **Failed attempt:** a refusal after any vote also refused a lab that had corrected its `founders.toml`, since a first start writes a vote.
 - **Remains:** format 4 is not compared. An earlier release stored no id, and one that is derived after the loss of `identity` may be mistaken.
 - **Cost:** not measured.

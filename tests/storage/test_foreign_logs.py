@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 import pytest
 
+from burstmesh.config.members import Member, format_members
 from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
@@ -153,6 +154,7 @@ def test_peer_keeps_its_tag_and_resumes_after_the_loss_of_its_identity(
     open_peer(founders_id=founders_id)
     tag, state = read_tag(tmp_path), write_vote(tmp_path, 0)
     open_peer(founders_id="other")
+    open_peer(founders_id="founders")
     assert read_tag(tmp_path) == tag
     for name in IDENTITY_NAMES:
         (tmp_path / "data" / name).unlink()
@@ -192,7 +194,6 @@ def test_first_record_binds_a_directory_to_its_corrected_founders(parents, tmp_p
         assert open_peer(founders_id="corrected").store.log.head.step == 1
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the tag keeps the first founders_id")
 def test_peer_with_corrected_founders_resumes_after_the_loss_of_its_identity(parents, tmp_path):
     open_peer = open_with_corrected_founders(parents[0], tmp_path)
     for name in IDENTITY_NAMES:
@@ -200,7 +201,6 @@ def test_peer_with_corrected_founders_resumes_after_the_loss_of_its_identity(par
     VoteFile(open_peer(founders_id="corrected").directory, None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="founders.toml has no random id")
 def test_tag_differs_between_meshes_that_are_founded_with_the_same_keys(tmp_path):
     run_path = write_run(tmp_path)
     run_cli("keygen", "a", "--dir", tmp_path / "keys")
@@ -209,3 +209,28 @@ def test_tag_differs_between_meshes_that_are_founded_with_the_same_keys(tmp_path
         run_cli("init", run_path, "--dir", tmp_path / name, "--peer", "a=127.0.0.1:1")
         OpenedPeer(tmp_path / name / "a", PeerOptions())
     assert read_tag(tmp_path / "first/a") != read_tag(tmp_path / "second/a")
+
+
+def init_from_founders(tmp_path, name, founders_path):
+    shutil.copytree(tmp_path / "keys", tmp_path / name)
+    arguments = ("--dir", tmp_path / name, "--peer", "a=127.0.0.1:1", "--founders", founders_path)
+    run_cli("init", tmp_path / "run.toml", *arguments)
+    OpenedPeer(tmp_path / name / "a", PeerOptions())
+    return read_tag(tmp_path / name / "a")
+
+
+def test_lab_that_joins_again_gets_the_tag_of_its_mesh(tmp_path):
+    run_cli("init", write_run(tmp_path), "--dir", tmp_path / "keys", "--peer", "a=127.0.0.1:1")
+    directory = shutil.copytree(tmp_path / "keys/a", tmp_path / "first")
+    (tmp_path / "keys/a/peer.toml").unlink()
+    OpenedPeer(directory, PeerOptions())
+    assert init_from_founders(tmp_path, "again", directory / "founders.toml") == read_tag(directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--founders joins that file's mesh")
+def test_tag_differs_between_meshes_that_are_founded_from_one_founders_file(tmp_path):
+    write_run(tmp_path)
+    run_cli("keygen", "a", "--dir", tmp_path / "keys")
+    member = Member(name="a", certificate=(tmp_path / "keys/a/certificate.pem").read_text())
+    (path := tmp_path / "founders.toml").write_text(format_members([member]))
+    assert len({init_from_founders(tmp_path, name, path) for name in ("first", "second")}) == 2

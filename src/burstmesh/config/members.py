@@ -46,6 +46,8 @@ class _MemberFile(Section, frozen=True, kw_only=True):
     membership_record_hash: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")] | None = None
     fork_id: str | None = None
     """Written by `fork` into founders.toml. Peers whose ids differ refuse each other."""
+    founders_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")] | None = None
+    """In founders.toml: random for each new mesh, since two meshes can have equal keys."""
     fork_point: ForkPoint | None = None
     numerics_version: NumericsVersion | None = None
     """In founders.toml, which every member has, even before its first start or without data/."""
@@ -212,6 +214,10 @@ def load_fork_id(founders_path: Path) -> str:
     return _load_member_file(founders_path).fork_id or ""
 
 
+def load_founders_id(founders_path: Path) -> str:
+    return _load_member_file(founders_path).founders_id or ""
+
+
 def load_fork_point(founders_path: Path) -> ForkPoint | None:
     return _load_member_file(founders_path).fork_point
 
@@ -252,10 +258,12 @@ def format_founders(
     fork_point: ForkPoint | None = None,
     corpus_digest: str | None = None,
     inviter_signature: bytes = b"",
+    founders_id: str = "",
 ) -> str:
     return format_toml(
         _MemberFile(
             fork_id=fork_id or None,
+            founders_id=founders_id or None,
             fork_point=fork_point,
             numerics_version=numerics_version,
             corpus_digest=corpus_digest,

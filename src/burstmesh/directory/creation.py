@@ -102,6 +102,7 @@ def create_peer_directories(
     member_manifest_path: Path | None = None,
     corpus_digest: str | None = None,
     invites_founders: bool = False,
+    founders_id: str = "",
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
@@ -110,6 +111,7 @@ def create_peer_directories(
     """
     if not founders:
         check_list_size(run.amendments)
+        founders_id = secrets.token_hex(8)
     new_credentials = {}
     new_members = []
     for peer in peers:
@@ -155,7 +157,12 @@ def create_peer_directories(
                 )
             founders_digest = corpus_digest if founders else digest
             texts[FOUNDERS_FILE_NAME] = format_founders(
-                founders or members, fork_id, run.numerics_version, fork_point, founders_digest
+                founders or members,
+                fork_id,
+                run.numerics_version,
+                fork_point,
+                founders_digest,
+                founders_id=founders_id,
             )
             # Founders share one run config, so each approves the amendments that it begins with.
             is_founding = not founders or _founds_fork(new_members, founders, fork_point)

@@ -37,6 +37,7 @@ from burstmesh.config.members import (
     load_corpus_digest,
     load_fork_id,
     load_fork_point,
+    load_founders_id,
     load_founding_step,
     load_members,
     load_membership_step,
@@ -78,7 +79,7 @@ from burstmesh.net.identity import (
 from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
-from burstmesh.storage.identity import check_founders_id, claim_directory, derive_founders_id
+from burstmesh.storage.identity import claim_directory, read_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
@@ -129,9 +130,6 @@ def fork_run(
         raise InputError(f"--fetch needs a peer's directory, but {path} has no peer.toml")
     mesh_paths = [] if is_peer_directory(path) else list_mesh_peers(path)
     stored = _open_holder(mesh_paths or [path], step)
-    if is_peer_directory(stored.path):  # The fork's files get the tag of its own founders.
-        founders_id = derive_founders_id(load_members(stored.path / FOUNDERS_FILE_NAME))
-        check_founders_id(stored.view, stored.identity, founders_id, has_steps=stored.step > 0)
     sources, new_members = mesh_paths or [path], None
     if members_path:
         new_members = _load_new_members(members_path, fetches)
@@ -201,8 +199,9 @@ def fork_run(
                     notes += _describe_edited_addresses(founders, members.pinned)
                 elif members_path:
                     members = members._replace(pinned=_apply_edited_addresses(source, founders))
-                identity = replace(identity, founders_id=derive_founders_id(founders))
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
+                founders_id = read_founders_id(directory / FOUNDERS_FILE_NAME)
+                identity = replace(identity, founders_id=founders_id)
                 revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))
                 if (config := load_peer_config(directory)).listen != load_peer_config(
@@ -360,6 +359,10 @@ def _open_holder(paths: Sequence[Path], step: int) -> StoredRun:
     for stored, key in zip(runs, keys, strict=True):
         if key != keys[0]:
             raise InputError(f"{stored.path} holds another run or fork than {runs[0].path}")
+    founders_paths = [path / FOUNDERS_FILE_NAME for path in paths if is_peer_directory(path)]
+    for path in founders_paths[1:]:
+        if read_founders_id(path) != read_founders_id(founders_paths[0]):
+            raise InputError(f"{path} belongs to another mesh than {founders_paths[0]}")
     return max(runs, key=lambda stored: (step in stored.list_kept_steps(), stored.step))
 
 
@@ -474,7 +477,12 @@ def _write_peer_files(
         CERTIFICATE_FILE_NAME: load_member_credential(source).certificate,
         "peer.toml": format_peer_config(_resolve_locations(config, source), run),
         FOUNDERS_FILE_NAME: format_founders(
-            founders, fork_id, run.numerics_version, members.fork_point, corpus_digest
+            founders,
+            fork_id,
+            run.numerics_version,
+            members.fork_point,
+            corpus_digest,
+            founders_id=load_founders_id(source / FOUNDERS_FILE_NAME),
         ),
         MEMBERS_FILE_NAME: format_members(members.pinned, members.membership_step or None),
     }

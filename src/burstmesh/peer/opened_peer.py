@@ -53,7 +53,7 @@ from burstmesh.peer.state_cache import StateCache
 from burstmesh.peer.vote_digest import (
     MemberDigests,
 )
-from burstmesh.storage.identity import claim_directory, derive_founders_id
+from burstmesh.storage.identity import claim_directory, read_founders_id
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.storage.votes import VoteFile
@@ -114,7 +114,7 @@ class OpenedPeer:
                 keep_interval_steps=config.storage.keep_interval_steps,
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
                 founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
-                founders_id=derive_founders_id(self.founders),
+                founders_id=read_founders_id(directory / FOUNDERS_FILE_NAME),
                 load_cached_state=partial(self.state_cache.load_state, run),
             )
         use_peer_locations(self.stored.corpus, directory)

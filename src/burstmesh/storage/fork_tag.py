@@ -22,8 +22,6 @@ class IdentityFile(msgspec.Struct, omit_defaults=True):
     identity: msgspec.Raw
     reference_id: str = ""
     """Random for each reference run, which has no fork id."""
-    corrected_founders_id: str = ""
-    """Set if founders.toml has changed before step 1. The tag keeps the first `founders_id`."""
 
 
 class _ForkIdentity(msgspec.Struct):

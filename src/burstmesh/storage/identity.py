@@ -2,12 +2,13 @@
 
 import secrets
 from collections.abc import Iterable
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.fingerprint import describe_differences
-from burstmesh.config.members import Member, compact_certificate
+from burstmesh.config.members import Member, compact_certificate, load_founders_id, load_members
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, RunConfig
 from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory
@@ -22,7 +23,7 @@ from burstmesh.storage.frames import read_frame, write_frame
 from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME, UNREADABLE_PREFIX
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.snapshots import COMPLETE_PREFIXES
-from burstmesh.storage.votes import VOTE_FILE_NAMES, VoteFile
+from burstmesh.storage.votes import VOTE_FILE_NAMES, VoteFile, read_committed_step
 from burstmesh.training.record import hash_bytes
 
 FORMAT_VERSION = 5
@@ -49,7 +50,7 @@ class RunIdentity(msgspec.Struct, frozen=True):
     founding_step: int = 0
     """See `ForkPoint.founding_step`."""
     founders_id: str = ""
-    """Tells apart meshes with one fingerprint. A directory keeps its first one, even if empty."""
+    """Tells apart meshes with one fingerprint. It is fixed from step 1 on, even if empty."""
 
     @property
     def fingerprint(self) -> bytes:
@@ -61,8 +62,9 @@ def hash_founders(founders: Iterable[Member]) -> bytes:
     return hash_bytes(msgspec.json.encode(founder_keys))
 
 
-def derive_founders_id(founders: Iterable[Member]) -> str:
-    return hash_founders(founders).hex()[:16]
+def read_founders_id(founders_path: Path) -> str:
+    """An earlier release's founders.toml has no random id, so its keys stand for one."""
+    return load_founders_id(founders_path) or hash_founders(load_members(founders_path)).hex()[:16]
 
 
 def read_format_version(directory: Directory) -> int | None:
@@ -114,19 +116,21 @@ def claim_directory(
             f"{directory} holds another run: {differences or 'its fingerprint differs'}"
         )
     if stored and stored.fork_id != identity.fork_id and (log_fingerprint or vote_state):
-        raise InputError(
-            f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
-            f"there and {identity.fork_id!r} in founders.toml"
-        )
-    corrected_id = ""
+        raise _create_fork_error(directory, stored, identity.fork_id)
+    is_tag_replaced = False
     if stored:
-        has_steps = bool(log_fingerprint) or has_states or stored.fingerprint in vote_state
-        corrected_id = check_founders_id(directory, stored, identity.founders_id, has_steps)
-        identity = replace(identity, founders_id=stored.founders_id)  # The files' tag includes it.
+        check_mesh_identity(directory, stored, identity.fork_id, identity.founders_id)
+        is_tag_replaced = bool(_find_other_founders_id(directory, stored, identity.founders_id))
+        if not is_tag_replaced:  # The files' tag includes it.
+            identity = replace(identity, founders_id=stored.founders_id)
     version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
     encoded = msgspec.Raw(msgspec.json.encode(identity))
     if stored and (stored_file := read_identity_file(directory)):
         stored_version, reference_id = stored_file.format_version, stored_file.reference_id
+        if is_tag_replaced:  # A crash before the new vote is like a lost disk: the peer recovers.
+            reference_id = ""
+            for name in VOTE_FILE_NAMES:
+                directory.remove(name)
         version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION if keeps_format else version)
         is_same_run = (stored.fields, stored.fork_id) == (identity.fields, identity.fork_id)
         # An earlier format lacks keys of the present run config, and its release refuses those.
@@ -135,7 +139,7 @@ def claim_directory(
             encoded = stored_file.identity
     elif not any(name.startswith(_TAGGED_PREFIXES) for name in directory.list_files()):
         version, reference_id = FORMAT_VERSION, secrets.token_hex(8) if is_reference else ""
-    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id, corrected_id))
+    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id))
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:
             temporary_name = f"partial-{name}"
@@ -144,26 +148,50 @@ def claim_directory(
             directory.sync(temporary_name)
             directory.rename(temporary_name, name)
             directory.sync(name)
+    if is_tag_replaced and vote_state:
+        VoteFile(directory, None).write(vote_state)
 
 
-def check_founders_id(
-    directory: Directory, stored: RunIdentity, founders_id: str, has_steps: bool
-) -> str:
-    """Return the new `corrected_founders_id`. Raise InputError if it would change with steps."""
+def check_mesh_identity(
+    directory: Directory, stored: RunIdentity, fork_id: str, founders_id: str
+) -> None:
+    """Raise InputError if `directory` has steps of another mesh or fork than those ids name."""
+    if stored.fork_id != fork_id and _has_steps(directory, stored):
+        raise _create_fork_error(directory, stored, fork_id)
+    stored_id = _find_other_founders_id(directory, stored, founders_id)
+    if stored_id and _has_steps(directory, stored):
+        raise InputError(
+            f"{directory} belongs to another mesh or to a reference run: founders_id is "
+            f"{stored_id!r} there and {founders_id!r} for founders.toml; restore this mesh's "
+            "founders.toml, or its data directory"
+        )
+
+
+def _create_fork_error(directory: Directory, stored: RunIdentity, fork_id: str) -> InputError:
+    return InputError(
+        f"{directory} belongs to another fork of this run: fork_id is {stored.fork_id!r} "
+        f"there and {fork_id!r} in founders.toml"
+    )
+
+
+def _find_other_founders_id(directory: Directory, stored: RunIdentity, founders_id: str) -> str:
+    """Return the id in the tag of `directory`, if it differs from a peer's `founders_id`."""
     stored_file = read_identity_file(directory)
     # An earlier format has no id, or one that was derived after the loss of its identity.
-    if not stored_file or stored_file.format_version < TAGGED_FORMAT_VERSION:
+    if not (founders_id and stored_file and stored_file.format_version >= TAGGED_FORMAT_VERSION):
         return ""
-    stored_id = stored_file.corrected_founders_id or stored.founders_id
-    if not stored_id or founders_id in ("", stored_id):  # A reference run has none.
-        return stored_file.corrected_founders_id
-    if has_steps:
-        raise InputError(
-            f"{directory} belongs to another mesh: founders_id is {stored_id!r} there and "
-            f"{founders_id!r} for the names and certificates in founders.toml; restore this "
-            "mesh's founders.toml, or its data directory"
-        )
-    return founders_id
+    stored_id = stored_file.reference_id or stored.founders_id
+    return "" if stored_id == founders_id else stored_id
+
+
+def _has_steps(directory: Directory, stored: RunIdentity) -> bool:
+    """A vote for step 1 counts too. The accepted record holds its run's fingerprint."""
+    return (
+        any(name.startswith(COMPLETE_PREFIXES) for name in directory.list_files())
+        or bool(read_log_fingerprint(directory))
+        or stored.fingerprint in (VoteFile(directory, None).stored_state or b"")
+        or read_committed_step(directory) > 0
+    )
 
 
 def list_corrupt_identity_files(directory: Directory) -> list[str]:

@@ -7,7 +7,12 @@ from pathlib import Path
 import msgspec
 
 from burstmesh.config.locations import resolve_stored_sources
-from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    load_fork_id,
+    load_members,
+)
 from burstmesh.config.model_code import use_model_code
 from burstmesh.config.peer import is_peer_directory, suggest_peer_directory
 from burstmesh.config.run import RunConfig
@@ -21,7 +26,9 @@ from burstmesh.storage.frames import has_corrupt_frame
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.identity import (
     RunIdentity,
+    check_mesh_identity,
     read_format_version,
+    read_founders_id,
     read_identity,
 )
 from burstmesh.storage.initial_weights_file import read_initial_weights
@@ -44,6 +51,7 @@ def find_data(path: Path, is_strict: bool = False) -> tuple[DiskDirectory, RunId
     """Return the data directory under `path` and its run, or None if it has none yet.
 
     Steps without an intact identity raise InputError with `is_strict`, and otherwise give None.
+    Steps of another mesh or fork than that of the peer directory `path` always raise it.
     """
     try:
         directory = DiskDirectory(path / DATA_DIRECTORY_NAME)
@@ -61,7 +69,16 @@ def find_data(path: Path, is_strict: bool = False) -> tuple[DiskDirectory, RunId
         )
     if not identity:
         return None
+    if is_peer_directory(path) and (mesh_ids := _find_mesh_ids(path / FOUNDERS_FILE_NAME)):
+        check_mesh_identity(directory, identity, *mesh_ids)
     return directory, msgspec.structs.replace(identity, run=resolve_stored_sources(identity.run))
+
+
+def _find_mesh_ids(founders_path: Path) -> tuple[str, str] | None:
+    """Return `fork_id` and `founders_id`. The steps stay readable if that file is lost."""
+    with contextlib.suppress(InputError):
+        return load_fork_id(founders_path), read_founders_id(founders_path)
+    return None
 
 
 def open_data(path: Path) -> tuple[DiskDirectory, RunIdentity]:

@@ -14,6 +14,7 @@ from burstmesh.config.members import (
     load_corpus_digest,
     load_fork_id,
     load_fork_point,
+    load_founders_id,
     load_members,
     load_membership_step,
 )
@@ -130,6 +131,7 @@ def initialize_mesh(
             manifest_path,
             load_corpus_digest(founders_path) if founders_path else None,
             invites_founders,
+            load_founders_id(founders_path) if founders_path else "",
         )
     except (NoMatchError, CorpusMismatchError) as error:
         advice = (

@@ -13,6 +13,7 @@ from burstmesh.config.members import (
     format_founders,
     format_members,
     load_corpus_digest,
+    load_founders_id,
     load_members,
     load_numerics_version,
 )
@@ -115,7 +116,9 @@ def _save_founders(directory: Path) -> None:
             founders, path = list_joined_founders(directory), directory / FOUNDERS_FILE_NAME
             version, corpus_digest = load_numerics_version(path), load_corpus_digest(path)
             signature = sign_founders(load_member_credential(directory), founders)
-            text = format_founders(founders, "", version, None, corpus_digest, signature)
+            text = format_founders(
+                founders, "", version, None, corpus_digest, signature, load_founders_id(path)
+            )
             replace_file(path, text.encode())
             replace_file(directory / MEMBERS_FILE_NAME, format_members(founders).encode())
             (directory / FOUNDING_FILE_NAME).unlink()
