@@ -11,6 +11,5 @@
   After 30 s an unreachable one no longer resets that time, or the first exit would leave the others waiting. While a member is down
   they wait, since it may hold the step. Tests: tests/simulator/test_unreproducible_steps.py. Two real CPU types were not tried.
 - **Regression of that exit,** found by an independent tester (a model): if only the leader's backup had logged the step, it alone exited, and the
-  others decided that step again. Each peer now reports the step in its heartbeat, and exits only if all report it:
-  `test_holders_of_a_record_do_not_exit_while_a_member_lacks_it`.
-- **Open:** with unequal logs the mesh waits, or [a leader without the record decides that step again](restored-majority-overrules-logged-step.md).
+  others decided that step again. Each peer now reports the step in its heartbeat, and exits only if all report it.
+  Members with shorter logs [copy the records first](restored-majority-overrules-logged-step.md).

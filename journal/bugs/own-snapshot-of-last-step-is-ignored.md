@@ -7,6 +7,7 @@
   `committed_step`. The last vote is written before its step commits, so it said 31.
 - **Fix:** the latest snapshot also counts if the vote has accepted its record, and the log has a corrupt tail or ends before `committed_step`.
   The accepted record alone is no proof: after a restore, a retrained step can be accepted beside its leftover snapshot, and not commit.
-- **Limit:** a log that lacks exactly its last entry and shows no damage looks like that restored one. Its peer fetches the step.
+- **Limit:** a log that lacks exactly its last entry and shows no damage looks like that restored one. Its peer fetches the step. If every member's
+  log lacks it, a leader inherits the same record from the votes. Nothing is lost: `test_logs_that_lack_exactly_their_last_entry_get_the_same_record_again`.
 - **Cost:** not measured; a start with a damaged log reads one more entry.
 - **Test:** `test_snapshot_of_the_accepted_record_repairs_only_a_damaged_log`.

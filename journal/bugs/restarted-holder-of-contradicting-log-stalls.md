@@ -1,9 +1,9 @@
-# After a restart, the holder of a contradicting log stays up (open)
+# A restarted peer with a contradicting log stalled without an error
 
 - **Found by** an independent tester (a model).
-- **Symptom:** a peer exited for [a split history](restored-majority-overrules-logged-step.md). Its next start had its own step 21,
-  and reported "catching up: at step 21 of 30" for 80 s, without an error. Moving `data/` away let it catch up.
-- **Cause,** by reading: only an append to the log detects the split. `request_records` takes a complete record from the peer's own log,
-  and the peer then waits for a gradient that no member has.
-- **Not attempted,** for lack of time: also fetch that step's record from the members, and compare the two.
-- **Test:** `test_member_that_starts_with_a_contradicting_complete_record_exits` is expected to fail.
+- **Symptom:** a peer had exited because its log contradicted the members'. Its next start reported "catching up: at step 21 of 30" for good.
+- **Cause:** only an append compared records. The peer took the next record from its own log, and waited for a gradient that no member had.
+- **Fix:** while its log is ahead of its state, a peer also fetches that record from a member that has committed the step, and compares the two.
+  The first record of every other catch-up reply is compared with the log too, so a split is no longer taken for a faulty machine.
+- **Cost:** one request for records every 1 to 10 s, while the log is ahead of the state and no snapshot is being fetched.
+- **Test:** `test_member_that_starts_with_a_contradicting_complete_record_exits`.

@@ -70,3 +70,19 @@ def test_load_of_a_fetched_snapshot_is_repeated_only_without_permission():
     runtime.call_later.call_args.args[1]()
     first_load, second_load = runtime.submit.call_args_list
     assert first_load == second_load
+
+
+def test_restore_after_a_fault_is_repeated_only_without_permission():
+    replica = Mock(_is_state_in_use=False)
+    replica._retention.snapshot_steps = []
+    replica._verified.close = lambda on_closed: on_closed()
+    Replica.restore_state(replica)
+    replica._disk.submit.call_args.args[1]()
+    handle_error = replica._runtime.submit.call_args.args[3]
+    error = InputError("cannot read snapshot-1")
+    with pytest.raises(InputError):
+        handle_error(error)
+    error.__cause__ = PermissionError()
+    handle_error(error)
+    replica._runtime.call_later.call_args.args[1]()
+    replica.restore_state.assert_called_once_with(1)

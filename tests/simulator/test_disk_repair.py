@@ -397,3 +397,23 @@ def test_damaged_peer_on_a_full_disk_catches_up(damage):
     peer.disk.capacity_bytes = peer.disk.used_bytes
     peer.start()
     wait_for_step(simulation, len(simulation.checker.records), [peer])
+
+
+@pytest.mark.parametrize("damaged_count", [1, 3])
+def test_logs_that_lack_exactly_their_last_entry_get_the_same_record_again(damaged_count):
+    """One member fetches it. If all lack it, a leader inherits it from their votes."""
+    simulation = start_simulation(3, steps=8, snapshot_interval_steps=4)
+    wait_for_step(simulation, 8, peers := list(simulation.peers.values()))
+    run_until(simulation, lambda: all("snapshot-8" in peer.disk.list_files() for peer in peers))
+    for peer in peers:
+        peer.stop(loses_power=False)
+    for peer in peers[:damaged_count]:
+        simulation.checker.record_disk_damage(peer)
+        peer.disk.truncate("log", list(scan_entries(peer.disk, "log"))[-1].offset)
+        peer.disk.sync("log")
+        assert open_store(simulation, peer).log.head.step == 7
+    for peer in peers:
+        peer.start()
+    wait_for_step(simulation, 8, peers)
+    for peer in peers:
+        assert open_store(simulation, peer).log.read_record(8) == simulation.checker.records[7]

@@ -47,6 +47,7 @@ class FetchRouter:
 
     def handle_link_close(self, name: str) -> None:
         self._context.catch_up.fetcher.cancel_requests(name)
+        self._context.catch_up.log_exchange.handle_link_close(name)
         self._manifests.fetcher.cancel_requests(name)
         self._server.handle_link_close(name)
 
@@ -58,4 +59,5 @@ class FetchRouter:
             manifest_digests=self._manifests.present_digests,
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
+            logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
         )

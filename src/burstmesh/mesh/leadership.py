@@ -57,6 +57,10 @@ class Leadership:
         if record and replica.find_missing(record.step, record.gradient_hashes):
             fetched_at = context.catch_up.fetcher.progress_at
         can_propose = self._driver.is_step_expected or consensus.accepted_step == replica.step
+        if len(context.membership.pinned_members) > 1:
+            # It proposes no logged step, and without either record it cannot confirm one.
+            lost_steps = context.store.log.list_lost_steps()
+            can_propose &= not (replica.step in lost_steps and replica.step + 1 in lost_steps)
         timeout_s = self._neighbors.timeout_s
         self._election.update_role(peers, timeout_s, fetched_at, self.is_slow, can_propose)
         context.vote_writer.flush()

@@ -316,6 +316,8 @@ class FetchReport(_Report, frozen=True):
     """The members whose links are carrying a FetchReply."""
     fetched_item_count: int = 0
     """The distinct items that this process has fetched since its last commit."""
+    logged_step: int = 0
+    """The last step of the peer's log, if its state is behind that, and otherwise 0."""
 
 
 class ApprovalReport(_Report, frozen=True):

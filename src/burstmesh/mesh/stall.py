@@ -48,6 +48,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return majority_wait
     if consensus.is_recovering:
         return _describe_recovery(node)
+    if names := node.catch_up.log_exchange.list_holders():
+        return f"the records from step {step} on, which {', '.join(names)} has logged"
     if node.amendments.lacks_fork_step:
         fork_step = node.amendments.history.fork_step
         return f"a member that holds step {fork_step}, where this fork begins"

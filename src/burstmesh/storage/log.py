@@ -172,13 +172,24 @@ class RecordLog:
         Those on the way to a snapshot may omit steps, which are then lost.
         Raise InputError, and log none of them, if one contradicts a logged record.
         """
-        entries, head = [], self.head
+        self.check_records(records, allows_gaps=stored_data != StoredData.GRADIENT)
+        entries = []
         for record in records:
             known = self.read_entry(record.step)
+            if not known or stored_data != StoredData.NOTHING:
+                time = known.committed_at if known else committed_at
+                entries.append(LogEntry(record, time, stored_data))
+        self.add_entries(entries)
+
+    def check_records(self, records: list[StepRecord], allows_gaps: bool = True) -> None:
+        """Raise InputError if one of the ascending `records` contradicts a logged record."""
+        head = self.head
+        for record in records:
             if record.step > head.step:
-                is_after_gap = record.step > head.step + 1 and stored_data != StoredData.GRADIENT
+                is_after_gap = record.step > head.step + 1 and allows_gaps
                 is_consistent, head = is_after_gap or head.is_parent_of(record), _get_head(record)
             else:
+                known = self.read_entry(record.step)
                 known_hash = known and get_record_hash(known.record)
                 is_consistent = known_hash in (None, get_record_hash(record))
             if not is_consistent:
@@ -188,10 +199,6 @@ class RecordLog:
                     "restored from backups; compare the members' directories with `burstmesh "
                     "verify`, and move this data directory away to follow the other members"
                 )
-            if not known or stored_data != StoredData.NOTHING:
-                time = known.committed_at if known else committed_at
-                entries.append(LogEntry(record, time, stored_data))
-        self.add_entries(entries)
 
     def repair_entries(self, entries: Iterable[LogEntry], is_committed: bool) -> None:
         """Log those of `entries` that replace a damaged or abbreviated one. `held_step` stays.

@@ -39,7 +39,8 @@ class RunCompletion:
         """`peers` holds this peer and the members it reaches."""
         step, consensus = self._replica.head.step, self._consensus
         has_later_step = any(
-            max(h.committed_step, h.vote.accepted_step) > step for h in peers.values()
+            max(h.committed_step, h.fetch.logged_step, h.vote.accepted_step) > step
+            for h in peers.values()
         )
         is_last = step >= self._replica.run.last_step and not has_later_step
         if not is_last or self._amendments.is_extension_approved:

@@ -144,6 +144,8 @@ class StepDecision:
                 return
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
+            if self._catch_up.log_exchange.list_holders():
+                return
             record = replace(computed, members=self._ledger.find_approved_members())
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)

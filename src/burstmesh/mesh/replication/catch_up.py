@@ -12,6 +12,7 @@ from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetcher import Fetcher
+from burstmesh.mesh.replication.log_exchange import COMPARISON_TAG, COPY_TAG, LogExchange
 from burstmesh.mesh.replication.repair import (
     REPAIR_TAG,
     CheckpointRepair,
@@ -49,6 +50,9 @@ class CatchUp:
     ) -> None:
         self.fetcher = Fetcher(runtime, neighbors)
         self.download: SnapshotDownload | None = None
+        self.log_exchange = LogExchange(
+            runtime, store.log, replica, neighbors, until_step, on_progress
+        )
         self._runtime = runtime
         self._store = store
         self._replica = replica
@@ -98,6 +102,8 @@ class CatchUp:
         self.fetcher.expire_requests()
         self._log_repair.handle_tick()
         self._checkpoint_repair.handle_tick()
+        if not self.download:
+            self.log_exchange.handle_tick()
 
     def add_record(self, record: StepRecord) -> None:
         """Use `record`, whose hash is known to be committed, as if it had been fetched."""
@@ -176,6 +182,10 @@ class CatchUp:
             repair = self._log_repair if key.kind == "records" else self._checkpoint_repair
             repair.handle_reply(server, reply, payload)
             return
+        if key.digest in (COPY_TAG, COMPARISON_TAG):
+            if not download:
+                self.log_exchange.handle_reply(server, reply, payload)
+            return
         records = decode_records(payload) if reply.is_found and key.kind == "records" else []
         is_omitted = bool(records) and records[0].step != key.step
         self.fetcher.handle_reply(server, key, reply.is_found and not is_omitted)
@@ -198,6 +208,7 @@ class CatchUp:
         if records and self.download:
             self.download.handle_records(records, first_step)
         else:
+            self._store.log.check_records(records[:1])
             complete_records = (record for record in records if not is_abbreviated(record))
             self._records |= {r.step: r for r in complete_records if r.step >= self._replica.step}
 

@@ -35,7 +35,7 @@ def decode_records(payload: Buffer) -> list[StepRecord]:
         raise ProtocolError(f"invalid step records: {error}") from None
 
 
-class _Requester:
+class Requester:
     """Has one request at a time, and asks the next member after a delay without progress."""
 
     def __init__(self, runtime: Runtime, neighbors: Neighbors) -> None:
@@ -76,7 +76,7 @@ class LogRepair:
         self._log = store.log
         self._disk = disk
         self._on_repair = on_repair
-        self._requester = _Requester(runtime, neighbors)
+        self._requester = Requester(runtime, neighbors)
         self._is_writing = False
 
     def handle_tick(self) -> None:
@@ -116,7 +116,7 @@ class CheckpointRepair:
     def __init__(self, runtime: Runtime, store: Store, neighbors: Neighbors) -> None:
         self._runtime = runtime
         self._store = store
-        self._requester = _Requester(runtime, neighbors)
+        self._requester = Requester(runtime, neighbors)
         self._missing_keys: dict[int, list[ItemKey]] = {}
         self._last_step = 0
         self._is_busy = False

@@ -160,6 +160,11 @@ class Replica:
         return self._is_state_in_use or self._retention.is_permanent_due(self.head.step)
 
     @property
+    def is_committing(self) -> bool:
+        """Whether the next step is being logged, before the head moves to it."""
+        return self._is_changing and self._candidate is not None
+
+    @property
     def _is_state_in_use(self) -> bool:
         return self._is_changing or self._is_applying or self._retention.is_reading_state
 
@@ -404,7 +409,8 @@ class Replica:
             self._listener.handle_restore()
 
         def repeat_restore(error: Exception) -> None:
-            if isinstance(error, SpillError) and is_retryable_error(error):
+            is_spill_error = isinstance(error, SpillError) and is_retryable_error(error)
+            if is_spill_error or is_permission_error(error):
                 logger.warning("restoring the state again: %s", str(error))
                 self._runtime.call_later(RETRY_DELAY_S, partial(start_attempt, attempt_count))
             elif isinstance(error, MiscomputationError) and attempt_count < MAX_RESTORE_COUNT:
