@@ -1,5 +1,7 @@
 """Which steps a directory keeps, and the commands that use them."""
 
+import shutil
+
 import pytest
 
 from burstmesh.directory.startup import open_run
@@ -7,8 +9,9 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.reference import verify
 from burstmesh.reference.trainer import run_reference
+from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.reader import StoredRun, read_steps
-from burstmesh.storage.snapshots import compute_header
+from burstmesh.storage.snapshots import CHECKPOINT_PREFIX, compute_header
 from burstmesh.storage.thinning import MAX_CHECKPOINT_COUNT, MIN_REACH_S, select_checkpoints
 from burstmesh.training.record import hash_record
 from tests.support.runs import create_run, run_cli
@@ -47,6 +50,25 @@ def trained(tmp_path_factory):
     run = create_run(root, steps=200, batch={"sequences": 1}, model={"layers": 1})
     run_reference(run, root / "reference", process_count=1)
     return run, root / "reference"
+
+
+def test_delayed_pruning_never_exceeds_the_checkpoint_count(trained, tmp_path, monkeypatch):
+    """A lagging peer's fetches leave several snapshots for one call of `prune_behind`."""
+    run, directory = trained[0], shutil.copytree(trained[1], tmp_path / "copy")
+    store = open_run(run, get_layout(run), directory).store
+    for step in (32, 48, 80):
+        shutil.copy(directory / "data/checkpoint-16", directory / f"data/snapshot-{step}")
+    times = {s: store.log.read_entry(s).committed_at for s in store.snapshots.list_all_steps()[:-1]}
+    counts, rename = [], DiskDirectory.rename
+
+    def count_checkpoints(*arguments):
+        rename(*arguments)
+        counts.append(len(store.snapshots.list_steps(CHECKPOINT_PREFIX)))
+
+    monkeypatch.setattr(DiskDirectory, "rename", count_checkpoints)
+    store.prune_behind(192)
+    assert max(counts) == MAX_CHECKPOINT_COUNT
+    assert store.snapshots.list_all_steps() == [*sorted(select_checkpoints(times)), 192]
 
 
 def test_every_kept_step_restores_its_committed_state(trained):

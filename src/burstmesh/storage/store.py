@@ -1,7 +1,9 @@
 """A data directory as a whole: the state that its files reconstruct, and what it keeps."""
 
+import contextlib
 import logging
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -208,6 +210,11 @@ class Store:
 
     def prune_behind(self, snapshot_step: int) -> None:
         """Turn what precedes the verified snapshot into checkpoints, and remove its gradients."""
+        thin_checkpoints = partial(
+            self._thin_checkpoints, snapshot_step, lambda _: MAX_CHECKPOINT_COUNT
+        )
+        with contextlib.suppress(WriteError, InputError):  # It must not keep the gradients.
+            thin_checkpoints()
         old_steps = [step for step in self.snapshots.list_steps() if step < snapshot_step]
         try:
             for step in old_steps:
@@ -220,7 +227,7 @@ class Store:
             self.gradients.remove_before(snapshot_step + 1)
             raise
         self.gradients.remove_before(snapshot_step + 1)
-        self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)
+        thin_checkpoints()
         for step in self.snapshots.list_verified_markers().values():
             if step < snapshot_step:  # These have no snapshot any more.
                 self.snapshots.remove_verified_markers(step)
@@ -290,12 +297,18 @@ class Store:
                 logger.warning("not archiving the log yet: %s", error)
 
     def _thin_checkpoints(self, snapshot_step: int, get_max_count: Callable[[int], int]) -> bool:
+        """The snapshots before `snapshot_step` count too, since they become checkpoints next."""
+        snapshots = self.snapshots
+        old_steps = set(snapshots.list_steps()) - set(snapshots.list_steps(MARKER_PREFIX))
         commit_times = {
             step: entry.committed_at if (entry := self.log.read_entry(step)) else 0.0
-            for step in self.snapshots.list_steps(CHECKPOINT_PREFIX)
+            for step in old_steps.union(snapshots.list_steps(CHECKPOINT_PREFIX))
             if step < snapshot_step and not self.is_permanent_step(step)
         }
         kept_steps = select_checkpoints(commit_times, get_max_count(len(commit_times)))
         for step in commit_times.keys() - kept_steps:
-            self.snapshots.remove(step, CHECKPOINT_PREFIX)
+            if step in old_steps:
+                snapshots.remove_verified_markers(step)
+                snapshots.remove(step)
+            snapshots.remove(step, CHECKPOINT_PREFIX)
         return len(kept_steps) < len(commit_times)
