@@ -1,8 +1,9 @@
 """A restored lab gets its exclusions back. The checker sees every committed term."""
 
+import msgspec
 import pytest
 
-from burstmesh.config.approvals import ApprovalSet
+from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.pool.evidence import HostEvidence
 from tests.simulator.test_retraction import FaultyLab
@@ -35,3 +36,18 @@ def test_a_restored_pool_delivers_nothing_before_it_has_its_exclusions(is_leader
     lab.wait_until(lambda: peer.host_evidence.exclusions)
     assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]
     lab.simulation.require_step("after the restore", 8, lambda: [peer, *lab.others])
+
+
+def test_lone_member_merges_the_copy_in_its_own_ledger():
+    """`fork --members` carries that copy over, and a lone member gets no heartbeat."""
+    lab = FaultyLab(1, is_leader=True, is_healthy=True)
+    peer = lab.peer
+    peer.pool.manager.exclude_host(lab.worker, "is faulty")
+    lab.wait_until(lambda: peer.host_evidence.exclusions)
+    peer.stop(loses_power=True)
+    copy = EvidenceCopy(sequence=1, content=msgspec.json.encode(peer.host_evidence))
+    peer.approvals = ApprovalSet(hosts={get_approver_id(peer.member): copy})
+    peer.host_evidence = HostEvidence()
+    peer.start()
+    lab.simulation.require_step("after the restart", 8, lambda: [peer])
+    assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]

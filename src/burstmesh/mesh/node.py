@@ -265,6 +265,7 @@ class MeshNode:
         self.driver.speed.handle_tick()
         self.catch_up.handle_tick()
         self.manifests.handle_tick()
+        self.ledger.on_tick()
         self.links.dialer.handle_tick()
         self.leadership.sample_load()
         self.driver.withdraw_stale_failures()

@@ -21,12 +21,21 @@ class EvidenceReplica:
         self._sequence, self._shared = 0, HostEvidence()
         """Of the latest copy that this process has merged or published."""
         node.ledger.on_heartbeat = self._update_copy
+        node.ledger.on_tick = self._update_lone_copy
         manager.ledger.is_outdated = self._is_outdated
 
     def _is_outdated(self) -> bool:
         known = [h.approvals.sequences for h in self._node.neighbors.reachable.values()]
         known.append(self._node.ledger.sequences)
         return any(sequences.hosts.get(self._key, 0) > self._sequence for sequences in known)
+
+    def _update_lone_copy(self) -> None:
+        """A lone member gets no heartbeat, but a fork's ledger has the copy from its parent."""
+        if (
+            len(self._node.membership.members) == 1
+            and self._key in self._node.ledger.sequences.hosts
+        ):
+            self._update_copy()
 
     def _update_copy(self) -> None:
         ledger = self._node.ledger

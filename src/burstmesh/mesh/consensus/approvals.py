@@ -40,6 +40,7 @@ class ApprovalLedger:
         self.approvals = ApprovalSet()
         self.sequences = self.saved_sequences = self.approvals.sequences
         self.on_heartbeat: Callable[[], None] = lambda: None
+        self.on_tick: Callable[[], None] = lambda: None
         self.get_time = runtime.get_time
         self._membership = membership
         self._consensus = consensus
