@@ -15,3 +15,4 @@
 - **Open:** `test_labs_that_share_an_edited_address_agree` is expected to fail. Two further designs failed on paper. Always taking the committed
   addresses splits labs whose logs end on different sides of a change of address. Ignoring the addresses of unchanged members when approvals are
   compared commits one lab's list, whose addresses then replace the others' edits.
+  A third, also on paper: the addresses at the fork's step avoid that split, but then `founders.toml` gives no new lab a moved member's address.

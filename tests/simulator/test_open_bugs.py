@@ -38,6 +38,21 @@ def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
     simulation.require_step("after the stop", len(simulation.checker.records) + 2, lambda: running)
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="it recovers among neither version")
+@pytest.mark.parametrize("member_count", [3, 4])
+def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(member_count):
+    simulation, peers = start_simulation(member_count, step_count=1000)
+    approvers = peers[:-1]
+    simulation.upgrades.start_upgrade(approvers, 2)
+    simulation.world.run_until(lambda: sum(peer.version == "0" for peer in approvers) == 1, 30)
+    (rebooted,) = [peer for peer in approvers if peer.version == "0"]
+    rebooted.stop(loses_power=True)
+    rebooted.start()
+    simulation.require_step(
+        "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
+    )
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")
 def test_two_labs_whose_canaries_disagree_commit_beside_a_third_that_only_votes():
     mesh = ModelMesh([Lab(), Lab(), Lab(worker_count=0)], 256)
