@@ -322,6 +322,24 @@ def test_source_without_a_weight_supplies_no_start_token(tmp_path):
     assert BOS not in tokenizer.encode("The barge")
 
 
+@pytest.mark.parametrize("paused_state", ["prepared", "without prepare.json", "deleted"])
+def test_source_without_a_weight_supplies_no_token_beside_unprepared_text(tmp_path, paused_state):
+    save_tokenizer(tmp_path / "source")
+    update_json(tmp_path / "source/tokenizer_config.json", eos_token="<turn>")
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    (tmp_path / "text/prepare.json").unlink()
+    if paused_state == "deleted":
+        shutil.rmtree(tmp_path / "chats")
+    elif paused_state != "prepared":
+        (tmp_path / "chats/prepare.json").unlink()
+    data = {"files": None, "sources": create_sources(text=1, chats=0), "tokenizer": "source"}
+    run = create_run(tmp_path, model={"vocab_size": VOCAB_SIZE}, data=data)
+    tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert stop_ids == tokenizer.convert_tokens_to_ids("<|endoftext|>")
+    assert BOS not in tokenizer.encode("The barge")
+
+
 def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, base):
     template = (
         "{% for m in messages %}{{ m.role }}: [{{ m.thinking }}] {{ m.content }}{{ eos_token }}"

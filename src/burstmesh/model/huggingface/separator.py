@@ -142,7 +142,7 @@ def find_document_format(
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_format = _select_chat_format(run, tokenizer, named_formats)
+    chat_format = _select_chat_format(tokenizer, named_formats)
     try:
         if failures:
             raise failures[0]
@@ -171,16 +171,13 @@ def find_document_format(
             "another",
             errors[0],
         )
-    weighted_names = {source.name for source in run.data.list_sources() if source.weight}
-    trained_formats = [item for name, item in named_formats.items() if name in weighted_names]
-    formats = trained_formats or formats
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        early_ids = {index for item in trained_formats for index in item.inner_ids}
-        early_ids -= {index for item in trained_formats for index in item.final_ids}
+        early_ids = {index for item in formats for index in item.inner_ids}
+        early_ids -= {index for item in formats for index in item.final_ids}
         separator_ids = [
-            i for f in reversed(trained_formats) for i in f.answer_stop_ids if i not in early_ids
+            i for f in reversed(formats) for i in f.answer_stop_ids if i not in early_ids
         ]
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
@@ -204,17 +201,16 @@ def find_document_format(
 
 
 def _select_chat_format(
-    run: RunConfig, tokenizer: Tokenizer, formats: Mapping[str, SourceFormat]
+    tokenizer: Tokenizer, formats: dict[str, SourceFormat]
 ) -> ChatFormat | None:
-    """Return that of the last source that has a template and a weight."""
-    for source in reversed(run.data.list_sources()):
-        source_format = formats.get(source.name)
-        if source.weight and source_format and source_format.chat_format:
+    """Return that of the last source that has a template."""
+    for name, source_format in reversed(formats.items()):
+        if source_format.chat_format:
             for index, token in source_format.template_tokens.items():
                 if (other := tokenizer.id_to_token(index)) not in (None, token):
                     raise InputError(
                         f"its id {index} is {other!r}, but the chat template of source "
-                        f"{source.name!r} needs {token!r}, as in the tokenizer that prepared it"
+                        f"{name!r} needs {token!r}, as in the tokenizer that prepared it"
                     )
             return source_format.chat_format
     return None
@@ -228,7 +224,8 @@ def _read_sources(
 ) -> tuple[list[File], list[PreparedCorpus], dict[str, SourceFormat], list[InputError]]:
     """Return the files and prepared corpora of the readable sources, and all known formats.
 
-    Also return the errors of the sources that are neither readable nor recorded.
+    Also return the errors of the sources that are neither readable nor recorded. A source without
+    a weight supplies only its prepared corpora, for their tokenizers.
     """
     files: list[File] = []
     corpora: dict[str, PreparedCorpus] = {}
@@ -241,6 +238,8 @@ def _read_sources(
             source_files = list_token_files(source.files or ())
             source_corpora = find_prepared_corpora(source_files)
             corpora |= {corpus.location: corpus for corpus in source_corpora}
+            if not source.weight:
+                continue
             files += source_files
             if source_corpora and not source_format:
                 source_format = describe_source(run, source_files, source_corpora)
@@ -249,8 +248,8 @@ def _read_sources(
                 sampled_ids = list(_count_tokens(source_files, run))
                 source_format = SourceFormat([], stop_ids, True, None, sampled_ids)
         except InputError as error:
-            errors += [] if source_format else [error]
-        if source_format:
+            errors += [error] if source.weight and not source_format else []
+        if source.weight and source_format:
             formats[source.name] = source_format
     return files, list(corpora.values()), formats, errors
 
