@@ -9,7 +9,9 @@
 - **Failed attempt, undone.** Format 4 has no such count, so its tokens were searched for the text that the template puts before an answer.
   An independent tester (a model) found that this dropped a trained template whose header holds a field of the record, which 4aa466f6 had exported.
   It also matched the chats of another corpus in the same source.
-- **Still open.** Text pairs of format 4 supply their tokenizer's template. Preparing them again records the count.
-- **Cost.** Not measured.
+- **Second fix.** Format 4 has used its template if it had `--chat-template`, or if a prompt has a special token that no text pair can have. Otherwise that is
+  unknown. If it then decides between two different templates, `export` refuses, and takes the template of `--tokenizer`.
+- **Cost.** That refusal, also for conversations whose prompts have no special token. A corpus of format 4 is read once more, up to its first such token. Not measured.
 - **Tests.** `test_template_is_one_that_rendered_trained_tokens`, `test_source_without_a_weight_does_not_replace_the_template_of_the_base`,
-  `test_template_of_prepare_format_4_may_print_a_field_in_its_header`. `test_text_pairs_of_prepare_format_4_do_not_select_the_template` is expected to fail for pairs alone.
+  `test_template_of_prepare_format_4_may_print_a_field_in_its_header`, `test_text_pairs_of_prepare_format_4_do_not_select_the_template`,
+  `test_text_pairs_of_prepare_format_4_are_exported_if_one_template_is_possible`.

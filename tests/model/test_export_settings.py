@@ -356,14 +356,7 @@ def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, 
     assert tokenizer.get_chat_template() == template
 
 
-UNCOUNTED_TEXT_PAIRS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="format 4 does not count text pairs"
-)
-
-
-@pytest.mark.parametrize(
-    "has_conversation", [pytest.param(False, marks=UNCOUNTED_TEXT_PAIRS), True]
-)
+@pytest.mark.parametrize("has_conversation", [False, True])
 @pytest.mark.parametrize(
     ("eos_token", "is_one_source"), [("<|endoftext|>", False), ("<turn>", False), ("<turn>", True)]
 )
@@ -382,8 +375,28 @@ def test_text_pairs_of_prepare_format_4_do_not_select_the_template(
     update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
     data = {"files": None, "sources": create_sources(chats=1, pairs=1)}
     data = {"files": [*CHAT_FILES, "pairs/train-*.npy"]} if is_one_source else data
+    run, output = create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model"
+    if has_conversation:
+        assert render_chats(export_run(run, output)) == render_chats(base)
+        return
+    with pytest.raises(InputError, match=r"different chat templates.*--tokenizer"):
+        export_run(run, output)
+    for expected in (tmp_path / "templates", base):
+        export_run(run, output, tokenizer=str(expected))
+        assert render_chats(output) == render_chats(expected)
+
+
+@pytest.mark.parametrize("names", [["pairs"], ["chats", "pairs"], ["pairs", "chats"]])
+def test_text_pairs_of_prepare_format_4_are_exported_if_one_template_is_possible(
+    tmp_path, base, names
+):
+    prepare_chats(tmp_path, OWN_TEMPLATE if names[-1] == "chats" else None)
+    prepare_records(tmp_path, "pairs", {"prompt": "Tide?", "completion": " Low."}, format="chat")
+    chat = {"template": BASE_TEMPLATE, "token_variables": {}, "stop_tokens": ["<turn>"]}
+    update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
+    data = {"files": None, "sources": create_sources(**dict.fromkeys(names, 1))}
     output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
-    expected = base if has_conversation else tmp_path / "templates"
+    expected = tmp_path / "templates" if names[-1] == "chats" else base
     assert render_chats(output) == render_chats(expected)
 
 

@@ -166,6 +166,9 @@ class PreparedCorpus(NamedTuple):
     has_special_tokens: bool
     """Whether special tokens may also occur within documents."""
     chat_format: ChatFormat | None
+    options: PrepareOptions
+    files: list[File]
+    """Those of the listed token files that it has."""
 
 
 def identify_input(file: File) -> tuple[str, int]:
@@ -217,7 +220,7 @@ def parse_prepare_state(content: bytes, location: str) -> PrepareState:
 
 def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
     """Return the tokenizer and the separator of each directory of `token_files` that has them."""
-    files: dict[str, File] = {}
+    files: dict[str, dict[str, File]] = {}
     for file in token_files:
         # A link's target may be in a prepared directory, or in a store that renames it by content.
         locations = (
@@ -227,9 +230,10 @@ def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
             directory, name = os.path.split(location)
             if TOKEN_FILE_NAME.fullmatch(name):
                 directory = directory if file.filesystem else os.path.realpath(directory)
-                files[directory] = dataclasses.replace(file, location=location)
+                files.setdefault(directory, {})[name] = dataclasses.replace(file, location=location)
     corpora = []
-    for location, file in files.items():
+    for location, named_files in files.items():
+        file = (corpus_files := list(named_files.values()))[-1]
         state_file = file.find_sibling(STATE_FILE_NAME, file.name)
         if state_file and (source := file.find_sibling(TOKENIZER_FILE_NAME, file.name)):
             state = read_prepare_state(state_file)
@@ -239,7 +243,13 @@ def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
             has_special_tokens = state.options.keep_special_tokens or state.options.format == "chat"
             corpora.append(
                 PreparedCorpus(
-                    location, tokenizer, eos_token, has_special_tokens, state.chat_format
+                    location,
+                    tokenizer,
+                    eos_token,
+                    has_special_tokens,
+                    state.chat_format,
+                    state.options,
+                    corpus_files,
                 )
             )
     return corpora

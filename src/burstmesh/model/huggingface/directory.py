@@ -97,6 +97,7 @@ def write_export(
                     base_generation,
                     sources.changes,
                     sources.recorded_formats,
+                    is_override=bool(tokenizer),
                 )
             if (max_unread_token := sources.max_unread_token) is not None and not tokenizer:
                 _check_token_is_exported(staging_directory / TOKENIZER_FILE_NAME, max_unread_token)

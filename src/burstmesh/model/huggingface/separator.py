@@ -9,6 +9,7 @@ from typing import cast
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
@@ -53,6 +54,11 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """These two are those of all its `ChatFormat`s."""
     template_tokens: dict[int, str] = {}
     """By id, the added tokens that the templates of `chat_format` spell, or that were sampled."""
+    candidate_templates: list[str | None] = []
+    """The templates of which one rendered its last conversation, after None if it may have none.
+
+    Version 4 of `prepare` does not state whether a corpus has only text pairs.
+    """
 
 
 @dataclass(frozen=True)
@@ -76,10 +82,14 @@ def describe_source(
     answer_stop_ids, inner_ids, final_ids = list[int](), list[int](), list[int]()
     chat_format, sampled_ids, unscanned_tokenizer = None, [], None
     chat_tokens: dict[int, AddedToken] = {}
+    candidate_templates: list[str | None] = [None]
     for corpus in corpora:
         if chat := corpus.chat_format:
             if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
                 chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
+                if not _may_have_only_text_pairs(corpus, chat, run):
+                    candidate_templates.clear()
+                candidate_templates.append(chat.template or chat.tool_template)
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
@@ -108,6 +118,22 @@ def describe_source(
         inner_ids,
         final_ids,
         template_tokens,
+        candidate_templates,
+    )
+
+
+def _may_have_only_text_pairs(corpus: PreparedCorpus, chat: ChatFormat, run: RunConfig) -> bool:
+    """The prompt of a text pair has no special token but the prefix and the unknown token."""
+    if chat.stop_ids or corpus.options.chat_template:
+        return False
+    if corpus.options.keep_special_tokens:
+        return True
+    template_ids = list(
+        {*_list_special_ids(corpus.tokenizer)} - {*get_prefix_ids(corpus.tokenizer)}
+    )
+    return not any(
+        np.isin(ids[~is_target[:-1]], template_ids).any()
+        for ids, is_target in _read_masked_blocks(corpus.files, run)
     )
 
 
@@ -118,6 +144,7 @@ def find_document_format(
     eos_token: str | None,
     source_changes: Mapping[str, str],
     recorded_formats: Mapping[str, SourceFormat],
+    is_override: bool,
 ) -> DocumentFormat:
     """Read the format from the corpus. `eos_token` overrides its separator.
 
@@ -125,13 +152,10 @@ def find_document_format(
     candidates: a chat model's tokenizer names the end of a turn, for example.
     `run` omits the files of the sources in `source_changes`, which now hold another corpus.
     The sources that can be read, or are in `recorded_formats`, count even if others cannot.
+    `is_override` is whether --tokenizer names `tokenizer`.
     """
     given_ids = [_get_separator_id(tokenizer, eos_token)] if eos_token else []
-    special_ids = [
-        index
-        for index, token in sorted(tokenizer.get_added_tokens_decoder().items())
-        if token.special and token.content not in _UNKNOWN_TOKENS
-    ]
+    special_ids = _list_special_ids(tokenizer)
     prefix_ids = get_prefix_ids(tokenizer)
     stated_ids = [] if run.data.separator_token_id is None else [run.data.separator_token_id]
     files, corpora, named_formats, errors = _read_sources(
@@ -142,7 +166,7 @@ def find_document_format(
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_format = _select_chat_format(tokenizer, named_formats)
+    chat_format = _select_chat_format(tokenizer, named_formats, is_override)
     try:
         if failures:
             raise failures[0]
@@ -201,9 +225,22 @@ def find_document_format(
 
 
 def _select_chat_format(
-    tokenizer: Tokenizer, formats: dict[str, SourceFormat]
+    tokenizer: Tokenizer, formats: dict[str, SourceFormat], is_override: bool
 ) -> ChatFormat | None:
-    """Return that of the last source that has a template."""
+    """Return that of the last source that has a template, or None to keep the tokenizer's."""
+    templates = set[str | None]()
+    for source_format in reversed(formats.values()):
+        templates.update(source_format.candidate_templates)
+        if source_format.chat_format and None not in source_format.candidate_templates:
+            break
+    if len(templates - {None}) > 1:
+        if is_override:
+            return None
+        raise InputError(
+            "the corpora have different chat templates, and an earlier release prepared the last "
+            "one without recording whether it has only prompt and completion strings, which use "
+            "none; --tokenizer must name a directory with the template to export"
+        )
     for name, source_format in reversed(formats.items()):
         if source_format.chat_format:
             for index, token in source_format.template_tokens.items():
@@ -337,6 +374,14 @@ def _find_missing_tokens(
     return missing_tokens
 
 
+def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
+    return [
+        index
+        for index, token in sorted(tokenizer.get_added_tokens_decoder().items())
+        if token.special and token.content not in _UNKNOWN_TOKENS
+    ]
+
+
 def get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
     encoding = tokenizer.encode("a")
     return list(encoding.ids[: len(list(takewhile(bool, encoding.special_tokens_mask)))])
@@ -357,9 +402,10 @@ def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
     return dict(zip(ids.tolist(), counts.tolist(), strict=True))
 
 
-def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
-    """Return the special tokens that are the last target of an answer, and never another one."""
-    last_ids, inner_ids = set[int](), set[int]()
+def _read_masked_blocks(
+    files: Sequence[File], run: RunConfig
+) -> Iterator[tuple[NDArray[np.integer], NDArray[np.bool_]]]:
+    """Yield the ids of each block, and whether they and the token after them are targets."""
     for file in files:
         if not (mask_file := find_companion(file, MASK_SUFFIX)):
             continue
@@ -367,11 +413,15 @@ def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Toke
         for start in range(0, array.token_count, _SAMPLE_TOKENS):
             ids = np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype)
             mask = mask_file.read_range(start, min(ids.size + 1, array.token_count - start))
-            is_target = np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
-            last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
-            inner_ids.update(
-                np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist()
-            )
+            yield ids, np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
+
+
+def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
+    """Return the special tokens that are the last target of an answer, and never another one."""
+    last_ids, inner_ids = set[int](), set[int]()
+    for ids, is_target in _read_masked_blocks(files, run):
+        last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
+        inner_ids.update(np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist())
     added_tokens = tokenizer.get_added_tokens_decoder()
     return [
         i for i in sorted(last_ids - inner_ids) if i in added_tokens and added_tokens[i].special

@@ -196,6 +196,7 @@ def export_tokenizer(
     base_generation: GenerationSettings,
     source_changes: Mapping[str, str],
     recorded_formats: Mapping[str, SourceFormat],
+    is_override: bool,
 ) -> ExportedTokenizer:
     """Write the tokenizer `source`: a tokenizer.json file, a directory or a Hugging Face name."""
     files, is_fine_tuned = _SourceFiles(source), bool(run.model.init_from)
@@ -213,7 +214,7 @@ def export_tokenizer(
         roles = _find_token_roles(tokenizer.token_to_id, declared)
         declared_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         document = find_document_format(
-            run, tokenizer, declared_ids, eos_token, source_changes, recorded_formats
+            run, tokenizer, declared_ids, eos_token, source_changes, recorded_formats, is_override
         )
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
