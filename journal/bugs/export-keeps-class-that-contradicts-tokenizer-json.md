@@ -21,6 +21,9 @@
 - **Failed attempt, undone.** A second file with the original post-processor, which `fast_tokenizer_files` selected from version 5 on.
   An independent tester (a model) found that `save_pretrained` keeps that key without the file, so no later checkpoint had a loadable tokenizer.
   A refusal would stop ordinary exports, since published models have this contradiction.
+- **Failed attempt.** Keeping the original post-processor and the key, under a class that applies the key in version 4. With transformers 4.57.1, Llama's,
+  CodeLlama's, Gemma's, GPT-NeoX's and Cohere's did. With 5.27.1, each of the five gave other ids than a `tokenizer.json` with Llama 2's normalizer, which is worse.
+  The generic class kept the ids in both versions, but ignored the key in both. So it can equal such a base under only one version.
 - **Rejected.** Asking transformers whether the class agrees with the file: it need not be installed, and
   its versions disagree.
 - **Cost.** An export no longer has the base's Python class. Defaults that a base leaves to its class are

@@ -234,6 +234,18 @@ def test_fine_tuned_tokenizer_adds_the_start_token_of_its_base(tmp_path, base, l
     assert layout == "remote code" or TURN_END in exported.all_special_ids
 
 
+@pytest.mark.parametrize("add_bos_token", [False, True])
+def test_start_token_is_that_of_trained_text_pairs(tmp_path, base, add_bos_token):
+    settings = {"tokenizer_class": "LlamaTokenizerFast", "add_bos_token": add_bos_token}
+    update_json(base / "tokenizer_config.json", **settings)
+    if add_bos_token:
+        update_json(base / "tokenizer.json", post_processor=None)
+    prepare_records(tmp_path, "chats", {"prompt": "Tide?", "completion": " Low."}, format="chat")
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[0].encode("Tide?")
+    assert ids == np.load(tmp_path / "chats/train-000000.npy")[: len(ids)].tolist()
+
+
 @pytest.mark.parametrize("is_corpus_deleted", [False, True])
 def test_configured_separator_is_the_stop_token(tmp_path, is_corpus_deleted):
     document = (ALPHA, DOC, BETA, END_OF_TEXT)

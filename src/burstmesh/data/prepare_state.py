@@ -166,7 +166,7 @@ class PreparedCorpus(NamedTuple):
     has_special_tokens: bool
     """Whether special tokens may also occur within documents."""
     chat_format: ChatFormat | None
-    options: PrepareOptions
+    state: PrepareState
     files: list[File]
     """Those of the listed token files that it has."""
 
@@ -248,7 +248,7 @@ def find_prepared_corpora(token_files: Iterable[File]) -> list[PreparedCorpus]:
                     eos_token,
                     has_special_tokens,
                     state.chat_format,
-                    state.options,
+                    state,
                     corpus_files,
                 )
             )

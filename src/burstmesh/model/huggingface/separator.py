@@ -59,6 +59,8 @@ class SourceFormat(msgspec.Struct, frozen=True):
 
     Version 4 of `prepare` does not state whether a corpus has only text pairs.
     """
+    has_text_pairs: bool = False
+    """Whether it states any. They begin with the prefix of its tokenizer.json."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,7 @@ class DocumentFormat:
     """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
     chat_format: ChatFormat | None = None
     """That of the last source that `prepare --format chat` has rendered."""
+    has_text_pairs: bool = False
 
 
 def describe_source(
@@ -119,14 +122,15 @@ def describe_source(
         final_ids,
         template_tokens,
         candidate_templates,
+        any(part.text_pair_count for corpus in corpora for part in corpus.state.parts),
     )
 
 
 def _may_have_only_text_pairs(corpus: PreparedCorpus, chat: ChatFormat, run: RunConfig) -> bool:
     """The prompt of a text pair has no special token but the prefix and the unknown token."""
-    if chat.stop_ids or corpus.options.chat_template:
+    if chat.stop_ids or corpus.state.options.chat_template:
         return False
-    if corpus.options.keep_special_tokens:
+    if corpus.state.options.keep_special_tokens:
         return True
     template_ids = list(
         {*_list_special_ids(corpus.tokenizer)} - {*get_prefix_ids(corpus.tokenizer)}
@@ -167,6 +171,7 @@ def find_document_format(
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
     chat_format = _select_chat_format(tokenizer, named_formats, is_override)
+    has_text_pairs = any(item.has_text_pairs for item in formats)
     try:
         if failures:
             raise failures[0]
@@ -187,7 +192,7 @@ def find_document_format(
         prefix_ids = prefix_ids if run.model.init_from else []
         separator_ids = known_ids or special_ids or list(declared_ids)
         return DocumentFormat(
-            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format
+            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format, has_text_pairs
         )
     if errors and not given_ids:
         logger.warning(
@@ -212,6 +217,7 @@ def find_document_format(
             added_tokens,
             corpus_tokenizer,
             chat_format,
+            has_text_pairs,
         )
     candidate_ids = list(declared_ids)
     if not {*stated_ids} & {*special_ids}:
