@@ -160,6 +160,24 @@ def test_hole_of_zeros_that_covers_no_whole_block_is_refused(tmp_path, monkeypat
         open_tokens(tmp_path, "a.npy")
 
 
+@pytest.mark.parametrize(("dtype", "page_count"), [("<u2", 1), ("<u2", 4), ("<u4", 1)])
+def test_hole_of_whole_pages_is_refused_unless_the_file_has_padding(tmp_path, dtype, page_count):
+    np.save(path := tmp_path / "a.npy", generate_tokens(500_000, 101).astype(dtype) + 1)
+    np.memmap(path, np.uint8, "r+")[50 * 4096 : (50 + page_count) * 4096] = 0
+    with pytest.raises(InputError, match=r"a\.npy has a run of"):
+        open_tokens(tmp_path, "a.npy")
+    open_tokens(tmp_path, "a.npy", is_new_run=False)
+    np.load(path, "r+")[400_000:400_100] = 0
+    open_tokens(tmp_path, "a.npy")
+
+
+def test_rows_whose_padding_fills_whole_pages_are_accepted(tmp_path):
+    rows = generate_tokens(20 * 2048, 101).astype("<u4").reshape(20, 2048) + 1
+    rows[:, 1024:] = 0
+    rows.tofile(tmp_path / "a.bin")
+    open_tokens(tmp_path, "a.bin", dtype="uint32")
+
+
 def test_hole_of_one_sector_in_a_prepared_file_is_refused(tmp_path):
     (tmp_path / "a.txt").write_text("Barge left. " * 200 + "<|endoftext|>" * 300 + "Barge")
     train_tokenizer([], 257).save(tokenizer := str(tmp_path / "tokenizer.json"))

@@ -4,20 +4,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.data.files import File
+from burstmesh.data.formats import TokenArray
 from burstmesh.data.manifest import BLOCK_TOKENS, FileEntry, hash_blocks, read_blocks
 from burstmesh.errors import InputError
 
 _TAIL_TOKENS = 2 * BLOCK_TOKENS
 _MAX_PADDING_TOKENS = 8192
+_PAGE_BYTES = 4096
+_PADDING_SEARCH_TOKENS = 2**20
+_MIN_PADDING_TOKENS = 16
+_MAX_HOLE_COUNT = 4
 _MAX_CONSTANT_FRACTION = 0.1
 """Of a file, for an id other than 0. A crawl has documents that repeat one character."""
 
 
 def check_constant_runs(file: File, entry: FileEntry, hashes: bytes, context_length: int) -> None:
-    """Refuse runs of one id that are too long to be padding. `hashes` are those of the blocks.
+    """Refuse runs of one id that are too long, or too well aligned, to be padding.
 
-    The hashes show the runs that fill a block, so only the end of the file and its longest run of
-    zeros are read again.
+    The block `hashes` show the runs that fill a block, so only the end of the file and its longest
+    run of zeros are read again.
     """
     array = entry.array
     # In a small file, a shorter run is already most of the tokens.
@@ -57,6 +62,22 @@ def check_constant_runs(file: File, entry: FileEntry, hashes: bytes, context_len
         for start, length in zip(*_find_runs(tokens), strict=True):
             if length > limit and tokens[start] == 0:
                 raise describe_run(0, offset + start, length)
+
+    # A lost write leaves whole pages. Padding can too, but it is frequent, and seldom aligned.
+    length, start = entry.zero_run
+    if length and start + length < array.token_count and _is_page_aligned(array, start, length):
+        offset = max(start - _PADDING_SEARCH_TOKENS, 0)
+        content = read_blocks(file, array, offset, 2 * _PADDING_SEARCH_TOKENS)
+        starts, lengths = _find_runs(tokens := np.frombuffer(content, array.dtype))
+        indices = np.flatnonzero((tokens[starts] == 0) & (lengths >= _MIN_PADDING_TOKENS))
+        is_aligned = (_is_page_aligned(array, offset + starts[i], lengths[i]) for i in indices)
+        if len(indices) <= _MAX_HOLE_COUNT and all(is_aligned):
+            raise describe_run(0, start, length)
+
+
+def _is_page_aligned(array: TokenArray, start: int, length: int) -> bool:
+    offsets = (array.offset + index * array.token_bytes for index in (start, start + length))
+    return all(offset % _PAGE_BYTES == 0 for offset in offsets)
 
 
 def _find_runs(values: NDArray[np.integer]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
