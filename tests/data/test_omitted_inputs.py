@@ -1,5 +1,6 @@
 """No part of an input is omitted because a footer, a link, a response or a size misleads."""
 
+import json
 from contextlib import nullcontext
 
 import numpy as np
@@ -68,6 +69,31 @@ def server(tmp_path, monkeypatch):
     (tmp_path / "empty.txt").touch()
     with serve_directory(tmp_path) as server:
         yield server
+
+
+@pytest.mark.parametrize("has_legacy_listing", [False, True])
+def test_login_page_in_the_listing_of_an_earlier_releases_corpus_is_an_error(
+    tmp_path, server, has_legacy_listing
+):
+    async def serve_login_page(request):
+        if request.path.rstrip("/") == "/inputs/b":
+            page = '<a href="../">Back</a> <a href="/login">Sign in</a>'
+            return web.Response(text=page, content_type="text/html")
+        return None
+
+    for name in "ab":
+        (tmp_path / "inputs" / name).mkdir(parents=True)
+        (tmp_path / "inputs" / name / "text.txt").write_text("text")
+    (output := tmp_path / "output").mkdir()
+    state = {"version": 3, "options": {}, "has_legacy_listing": has_legacy_listing}
+    (output / "prepare.json").write_text(json.dumps(state))
+    server.intercept = serve_login_page
+    pattern = f"{server.url}/inputs/*/*.txt"
+    assert len(list_files([pattern])) == 1
+    with pytest.raises(InputError, match="needs the directory index of an HTTP server"):
+        list_inputs([pattern], output)
+    urls = [f"{server.url}/inputs/{name}/text.txt" for name in "ab"]
+    assert len(list_inputs(urls, output).files) == 2
 
 
 @pytest.mark.parametrize("status", [202, 204])

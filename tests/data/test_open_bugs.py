@@ -1,21 +1,14 @@
 """Faulty inputs that are still accepted. docs/known-issues.md has a row for each."""
 
-import json
-
 import numpy as np
 import pytest
 from aiohttp import web
 
 from burstmesh.data import remote
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.files import list_files
-from burstmesh.data.prepare import prepare_corpus
-from burstmesh.data.prepare_inputs import list_inputs
-from burstmesh.data.prepare_state import PrepareOptions
-from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.errors import InputError
 from tests.data.test_manifest_changes import resumed_run  # noqa: F401
-from tests.data.test_tokenizer_sources import TEXT, open_new_corpus
+from tests.data.test_tokenizer_sources import open_new_corpus
 from tests.support.http_server import serve_directory
 from tests.support.runs import generate_tokens
 
@@ -45,45 +38,6 @@ def test_resumed_scan_notices_an_edit_with_the_same_revision(tmp_path, request):
     run = request.getfixturevalue("resumed_run")
     expected = open_corpus(run, tmp_path / "expected.bin")
     assert open_corpus(run, tmp_path / "manifest.bin").digest == expected.digest
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored corpus keeps its listing")
-def test_pattern_of_an_earlier_releases_corpus_includes_a_matched_directory(tmp_path):
-    (tmp_path / "inputs/nested").mkdir(parents=True)
-    for name in ("a.txt", "nested/b.txt"):
-        (tmp_path / "inputs" / name).write_text(TEXT)
-    train_tokenizer([TEXT], 280).save(tokenizer := str(tmp_path / "source.json"))
-    output = tmp_path / "output"
-    prepare_corpus(
-        list_files([f"{tmp_path}/inputs/a.txt"]), output, PrepareOptions(tokenizer=tokenizer)
-    )
-    state = json.loads((output / "prepare.json").read_text())
-    del state["has_legacy_listing"]
-    (output / "prepare.json").write_text(json.dumps(state))
-    assert len(list_inputs([f"{tmp_path}/inputs/*"], output).files) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_RAISED, reason="a stored corpus keeps its HTTP listing")
-def test_login_page_in_the_listing_of_an_earlier_releases_corpus_is_an_error(tmp_path):
-    async def serve_login_page(request):
-        if request.path.startswith("/inputs/b/"):
-            page = '<a href="../">Back</a> <a href="/login">Sign in</a>'
-            return web.Response(text=page, content_type="text/html")
-        return None
-
-    for name in "ab":
-        (tmp_path / "inputs" / name).mkdir(parents=True)
-        (tmp_path / "inputs" / name / "text.txt").write_text(TEXT)
-    (output := tmp_path / "output").mkdir()
-    (output / "prepare.json").write_text(
-        '{"version": 3, "options": {}, "has_legacy_listing": false}'
-    )
-    with serve_directory(tmp_path) as server:
-        patterns = [f"{server.url}/inputs/*/text.txt"]
-        assert len(list_inputs(patterns, output).files) == 2
-        server.intercept = serve_login_page
-        with pytest.raises(InputError):
-            list_inputs(patterns, output)
 
 
 @pytest.mark.xfail(strict=True, raises=NOT_RAISED, reason="such a hole equals padding")

@@ -184,11 +184,14 @@ def test_corpus_of_an_earlier_release_keeps_its_listing():
     del state["has_legacy_listing"]
     Path("output/prepare.json").write_text(json.dumps(state))
     expected = read_output("output")
-    assert "omits 2 files, such as inputs/a/" in run_cli("prepare", "inputs/*", *options).stderr
+    for inputs, message in (((), "2 files, such as inputs/a/"), (["inputs/a"], "1 files")):
+        result = run_cli("prepare", "inputs/*", *inputs, *options, expected_status=2)
+        assert f"omits {message}" in result.stderr
+    run_cli("prepare", "inputs/*.txt", *options)
     assert read_output("output") == expected
     outputs = []
     for _ in range(2):
-        assert "omits 1 files" in run_cli("prepare", "inputs/*", "inputs/a", *options).stderr
+        run_cli("prepare", "inputs/*", "inputs/a", "inputs/b", *options)
         outputs.append(read_output("output"))
     assert outputs[0] == outputs[1] and outputs[0].keys() > expected.keys()
 

@@ -39,7 +39,7 @@ def check_matches(
 ) -> None:
     """Refuse those of `files`, the matches of `pattern`, that are probably no data."""
     new_files = list(filter(is_new, files))
-    _check_http_listing(pattern, new_files)
+    check_http_listing(pattern, new_files)
     if new_files and not (is_url(pattern) or os.path.isfile(pattern)):
         try:
             check_parents(pattern)
@@ -78,7 +78,7 @@ def check_matches(
             check_names(file, names, _UNDERSCORE_NAME, "files that Spark and pyarrow ignore")
 
 
-def _check_http_listing(pattern: str, files: Sequence[File]) -> None:
+def check_http_listing(pattern: str, files: Sequence[File]) -> None:
     """No client can tell an empty directory's index from a login page, or from a partial index."""
     url = pattern.rpartition("::")[2]
     prefix = url.rstrip("/") + "/"
@@ -87,6 +87,6 @@ def _check_http_listing(pattern: str, files: Sequence[File]) -> None:
     ):
         raise InputError(
             f"{pattern} needs the directory index of an HTTP server, which can omit files "
-            "unnoticed; instead of a wildcard or a directory, name each file, or a file list such "
-            f"as the train{FILE_LIST_SUFFIX} that burstmesh prepare writes"
+            "unnoticed; instead of a wildcard or a directory, name each file, sorted by path, or a "
+            f"file list such as the train{FILE_LIST_SUFFIX} that burstmesh prepare writes"
         )

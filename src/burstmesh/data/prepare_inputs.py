@@ -15,7 +15,7 @@ from burstmesh.data.files import (
     list_matches,
     report_errors,
 )
-from burstmesh.data.listing_checks import check_matches
+from burstmesh.data.listing_checks import check_http_listing, check_matches
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     PrepareState,
@@ -23,6 +23,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
     parse_prepare_state,
 )
+from burstmesh.errors import InputError
 
 
 class InputListing(NamedTuple):
@@ -41,32 +42,46 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
     has_legacy_listing = state and state.has_legacy_listing
     if has_legacy_listing:
         matches = list(map(_list_legacy_matches, patterns, matches))
+    recorded = {item for group in groups for item in group.inputs}
+
+    def is_new(file: File) -> bool:
+        return identify_input(file) not in recorded
+
     if count_legacy_groups(state, output_directory) <= len(groups):
-        recorded = {item for group in groups for item in group.inputs}
         is_version_4_group = count_legacy_groups(state, output_directory, version=4) > len(groups)
         for pattern, pattern_files in zip(patterns, matches, strict=True):
             check_matches(
                 pattern,
                 pattern_files,
-                lambda file: identify_input(file) not in recorded,
+                is_new,
                 allows_dangling_links=is_version_4_group,
                 allows_cards=is_version_4_group,
             )
+    elif groups or not (state and state.is_complete):  # Finished text reveals an omitted file.
+        for pattern, pattern_files in zip(patterns, matches, strict=True):
+            check_http_listing(pattern, list(filter(is_new, pattern_files)))
     if not has_legacy_listing:
         return InputListing(files)
     legacy_files = [file for pattern_files in matches for file in pattern_files]
     locations, legacy_locations = ([f.location for f in item] for item in (files, legacy_files))
-    for verb, difference, remedy in (
-        ("omits", {*locations} - {*legacy_locations}, "name them, or their directory, to add them"),
-        ("includes", {*legacy_locations} - {*locations}, "a new --output omits them"),
-    ):
-        # An input directory may contain the output directory.
-        if inputs := [item for item in difference if not _is_beneath(item, output_directory)]:
-            print(
-                f"warning: an earlier release began {output_directory}, and its listing {verb} "
-                f"{len(inputs)} files, such as {min(inputs)}; {remedy}",
-                file=sys.stderr,
-            )
+    # An input directory may contain the output directory.
+    omitted, included = (
+        [item for item in difference if not _is_beneath(item, output_directory)]
+        for difference in ({*locations} - {*legacy_locations}, {*legacy_locations} - {*locations})
+    )
+    subject = f"an earlier release began {output_directory}, and its listing"
+    if omitted:
+        raise InputError(
+            f"{subject} omits {len(omitted)} files, such as {min(omitted)}; to add them, name them "
+            "or their directories after the other inputs; to keep the corpus as it is, use "
+            "patterns that do not match them"
+        )
+    if included:
+        print(
+            f"warning: {subject} includes {len(included)} files, such as {min(included)}; a new "
+            "--output omits them",
+            file=sys.stderr,
+        )
     return InputListing(legacy_files, is_legacy=locations != legacy_locations)
 
 
