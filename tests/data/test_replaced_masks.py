@@ -93,6 +93,22 @@ def test_forbidden_prepare_state_counts_as_absent(tmp_path, server):
     assert "/prepare.json" in paths
 
 
+@pytest.mark.parametrize("status", [403, 404])
+def test_forbidden_mask_beside_a_readable_one_is_an_error(tmp_path, server, status):
+    async def refuse_other_names(request):
+        is_served = request.path in ("/a.ds", "/b.ds", "/b.ds.loss")
+        return None if is_served else web.Response(status=status)
+
+    TOKENS[::-1].tofile(tmp_path / "served/b.ds")
+    (TOKENS % 2 == 0).tofile(tmp_path / "served/b.ds.loss")
+    server.intercept = refuse_other_names
+    run = create_run(tmp_path, data={"files": [f"{server.url}/{name}.ds" for name in "ab"]})
+    open_corpus(run, tmp_path / "manifest.bin", is_new_run=status == 404)
+    if status == 403:
+        with pytest.raises(InputError, match=r"denies access to .*a\.ds\.loss"):
+            open_corpus(run, tmp_path / "manifest.bin", is_new_run=True)
+
+
 def test_server_that_forbids_every_absent_name_has_no_mask(tmp_path, server):
     async def forbid_absent_names(request):
         return None if request.path == "/a.ds" else web.Response(status=403)

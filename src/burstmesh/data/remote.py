@@ -94,13 +94,6 @@ def fetch_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str
 def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[str, Any]:
     """Like `fetch_entry`, for an optional file in the directory of `readable_url`."""
 
-    def is_forbidden(other_url: str) -> bool:
-        try:
-            _read_entry(filesystem, other_url, is_refresh=True)
-        except FileNotFoundError as error:
-            return _get_response(error)[0] == HTTPStatus.FORBIDDEN
-        return False
-
     def read_entry() -> dict[str, Any]:
         try:
             return _read_entry(filesystem, url)
@@ -110,7 +103,9 @@ def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[st
                 raise
             # That status means absence only on a server that gives it for an absent name.
             absent_url = f"{url.rpartition('/')[0]}/{_ABSENT_NAME}"
-            if is_forbidden(absent_url) and not is_forbidden(readable_url):
+            if _is_forbidden(filesystem, absent_url) and not _is_forbidden(
+                filesystem, readable_url
+            ):
                 raise
             raise PermissionError(describe_error(error)) from None
         except PermissionError:
@@ -124,6 +119,21 @@ def fetch_sibling_entry(filesystem: Any, url: str, readable_url: str) -> dict[st
             raise
 
     return fetch_metadata(url, read_entry)
+
+
+def is_access_denied(filesystem: Any, url: str) -> bool:
+    """Such a response does not show whether `url` exists."""
+    return fetch_metadata(url, partial(_is_forbidden, filesystem, url))
+
+
+def _is_forbidden(filesystem: Any, url: str) -> bool:
+    try:
+        _read_entry(filesystem, url, is_refresh=True)
+    except FileNotFoundError as error:
+        return _get_response(error)[0] == HTTPStatus.FORBIDDEN
+    except PermissionError:
+        return True
+    return False
 
 
 def fetch_metadata(url: str, request: Callable[[], ResultT]) -> ResultT:

@@ -1,6 +1,7 @@
 """The loss masks and conversation indices of a stream's files, verified against the manifest."""
 
 import logging
+import os
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -11,6 +12,7 @@ from burstmesh.data.files import REQUEST_CONCURRENCY, File
 from burstmesh.data.formats import CHAT_FORMAT, INDEX_SUFFIX, MASK_SUFFIX, find_companion
 from burstmesh.data.manifest import Manifest
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.remote import is_access_denied
 from burstmesh.errors import InputError
 
 _PIECE_BYTES = 2**22
@@ -80,12 +82,32 @@ class StreamMasks:
             map_in_threads(self._check_unlisted_mask, range(len(self._files)), REQUEST_CONCURRENCY)
         )
         masks = [value for key, value in self._companions.items() if key[1] == MASK_SUFFIX]
+        self._check_forbidden_masks({os.path.dirname(mask.location) for _, mask in masks})
         has_targets = any(self._manifest.entries[index].max_token for index, _ in masks)
         if len(masks) == len(self._files) and not has_targets:
             raise InputError(f"the loss mask {masks[0][1].location} excludes every token")
         if self.has_conversations:
             indices = range(len(self._files))
             list(map_in_threads(self._check_conversation_targets, indices, REQUEST_CONCURRENCY))
+
+    def _check_forbidden_masks(self, mask_directories: set[str]) -> None:
+        """Beside readable masks, a forbidden one does not count as absent."""
+        files = {
+            os.path.dirname(file.location): file
+            for index, file in enumerate(self._files)
+            if file.filesystem
+            and file.size
+            and file.name.endswith(".ds")
+            and (index, MASK_SUFFIX) not in self._companions
+        }
+        for directory in sorted(mask_directories & files.keys()):
+            file = files[directory]
+            if is_access_denied(file.filesystem, url := file.location + MASK_SUFFIX):
+                raise InputError(
+                    f"the server denies access to {url}, but has masks of other files in that "
+                    "directory; make it readable and delete the manifest, or list the files that "
+                    "have no mask in a separate source"
+                )
 
     def _read_file_ends(self, index: int) -> NDArray[np.int64]:
         entry_index, file = self._companions[index, INDEX_SUFFIX]
