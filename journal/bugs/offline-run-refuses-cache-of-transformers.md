@@ -10,7 +10,8 @@
 - **Failed attempt.** Accepting every cache with tokenizer.json trained from a partial download without its adapter.
 - **Still open.** Without peft, transformers never asks for adapter_config.json, so its caches of a repository with and without an adapter have the same files.
   With transformers 5.27.1 and huggingface_hub 2.10.0, both caches had the same names and bytes.
-  No offline check can tell them apart, or tell them from a download of the same files by name. A warning says so.
+  No offline check can tell them apart, or tell them from a download of the same files by name. So the only fix is the refusal
+  that caused this regression, and a repository without an adapter is the ordinary case. A warning names the risk.
 - **Cost.** Any other partial cache needs `plan` once online, or its directory as `init_from`.
 - **Tests.** `test_offline_run_starts_from_the_cache_of_transformers`, whose cache transformers now fills, `test_adapter_that_a_partial_cache_omits_is_refused`,
   `test_plan_caches_the_listing_for_a_complete_model_table`. `test_adapter_that_the_cache_of_transformers_omits_is_refused` is expected to fail.

@@ -8,8 +8,8 @@
   That detects another file in its place.
 - **Still open:** An edit behind those bytes. No fix can keep the scan: if a resumed scan skips any byte, a server
   that has changed only that byte sends it the same responses as one that has changed nothing. An `ETag` is opaque,
-  so a client cannot know whether it identifies content. Never resuming would repeat a scan of terabytes after
-  every outage, but would fix it. No step uses such a token: it reports the file, and [docs/data.md](../../docs/data.md#the-manifest) says how to go on.
+  so a client cannot know whether it identifies content. Never resuming only shortens the window: an uninterrupted scan
+  over HTTP gave the same stale manifest when the edit followed its read of that byte, and every scan has a last read. No step uses such a token: it reports the file, and [docs/data.md](../../docs/data.md#the-manifest) says how to go on.
 - **Failed attempt:** Ignoring the cache for HTTP passes the test below, but fails `test_manifest_scan_resumes`: a scan could then finish only
   without any outage. An edit just after a finished scan has the same effect as this one.
 - **Cost:** One request of 8 KiB for each file. A remote scan that is unfinished at the upgrade starts again.
