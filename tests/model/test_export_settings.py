@@ -234,6 +234,18 @@ def test_fine_tuned_tokenizer_adds_the_start_token_of_its_base(tmp_path, base, l
     assert layout == "remote code" or TURN_END in exported.all_special_ids
 
 
+@pytest.mark.parametrize("add_bos_token", [False, True])
+def test_start_token_is_that_of_trained_text_pairs(tmp_path, base, add_bos_token):
+    settings = {"tokenizer_class": "LlamaTokenizerFast", "add_bos_token": add_bos_token}
+    update_json(base / "tokenizer_config.json", **settings)
+    if add_bos_token:
+        update_json(base / "tokenizer.json", post_processor=None)
+    prepare_records(tmp_path, "chats", {"prompt": "Tide?", "completion": " Low."}, format="chat")
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": CHAT_FILES})
+    ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))[0].encode("Tide?")
+    assert ids == np.load(tmp_path / "chats/train-000000.npy")[: len(ids)].tolist()
+
+
 @pytest.mark.parametrize("is_corpus_deleted", [False, True])
 def test_configured_separator_is_the_stop_token(tmp_path, is_corpus_deleted):
     document = (ALPHA, DOC, BETA, END_OF_TEXT)
@@ -322,6 +334,24 @@ def test_source_without_a_weight_supplies_no_start_token(tmp_path):
     assert BOS not in tokenizer.encode("The barge")
 
 
+@pytest.mark.parametrize("paused_state", ["prepared", "without prepare.json", "deleted"])
+def test_source_without_a_weight_supplies_no_token_beside_unprepared_text(tmp_path, paused_state):
+    save_tokenizer(tmp_path / "source")
+    update_json(tmp_path / "source/tokenizer_config.json", eos_token="<turn>")
+    prepare_chats(tmp_path, OWN_TEMPLATE)
+    prepare_records(tmp_path, "text", {"text": "The barge left."})
+    (tmp_path / "text/prepare.json").unlink()
+    if paused_state == "deleted":
+        shutil.rmtree(tmp_path / "chats")
+    elif paused_state != "prepared":
+        (tmp_path / "chats/prepare.json").unlink()
+    data = {"files": None, "sources": create_sources(text=1, chats=0), "tokenizer": "source"}
+    run = create_run(tmp_path, model={"vocab_size": VOCAB_SIZE}, data=data)
+    tokenizer, stop_ids = load_tokenizer_and_stop_ids(export_run(run, tmp_path / "model"))
+    assert stop_ids == tokenizer.convert_tokens_to_ids("<|endoftext|>")
+    assert BOS not in tokenizer.encode("The barge")
+
+
 def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, base):
     template = (
         "{% for m in messages %}{{ m.role }}: [{{ m.thinking }}] {{ m.content }}{{ eos_token }}"
@@ -338,14 +368,7 @@ def test_template_of_prepare_format_4_may_print_a_field_in_its_header(tmp_path, 
     assert tokenizer.get_chat_template() == template
 
 
-UNCOUNTED_TEXT_PAIRS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="format 4 does not count text pairs"
-)
-
-
-@pytest.mark.parametrize(
-    "has_conversation", [pytest.param(False, marks=UNCOUNTED_TEXT_PAIRS), True]
-)
+@pytest.mark.parametrize("has_conversation", [False, True])
 @pytest.mark.parametrize(
     ("eos_token", "is_one_source"), [("<|endoftext|>", False), ("<turn>", False), ("<turn>", True)]
 )
@@ -364,8 +387,28 @@ def test_text_pairs_of_prepare_format_4_do_not_select_the_template(
     update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
     data = {"files": None, "sources": create_sources(chats=1, pairs=1)}
     data = {"files": [*CHAT_FILES, "pairs/train-*.npy"]} if is_one_source else data
+    run, output = create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model"
+    if has_conversation:
+        assert render_chats(export_run(run, output)) == render_chats(base)
+        return
+    with pytest.raises(InputError, match=r"different chat templates.*--tokenizer"):
+        export_run(run, output)
+    for expected in (tmp_path / "templates", base):
+        export_run(run, output, tokenizer=str(expected))
+        assert render_chats(output) == render_chats(expected)
+
+
+@pytest.mark.parametrize("names", [["pairs"], ["chats", "pairs"], ["pairs", "chats"]])
+def test_text_pairs_of_prepare_format_4_are_exported_if_one_template_is_possible(
+    tmp_path, base, names
+):
+    prepare_chats(tmp_path, OWN_TEMPLATE if names[-1] == "chats" else None)
+    prepare_records(tmp_path, "pairs", {"prompt": "Tide?", "completion": " Low."}, format="chat")
+    chat = {"template": BASE_TEMPLATE, "token_variables": {}, "stop_tokens": ["<turn>"]}
+    update_json(tmp_path / "pairs/prepare.json", version=4, chat_format=chat)
+    data = {"files": None, "sources": create_sources(**dict.fromkeys(names, 1))}
     output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
-    expected = base if has_conversation else tmp_path / "templates"
+    expected = tmp_path / "templates" if names[-1] == "chats" else base
     assert render_chats(output) == render_chats(expected)
 
 

@@ -9,6 +9,7 @@ from typing import cast
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 from tokenizers import AddedToken, Tokenizer
 
 from burstmesh.config.locations import is_url, remove_url_credentials
@@ -53,6 +54,13 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """These two are those of all its `ChatFormat`s."""
     template_tokens: dict[int, str] = {}
     """By id, the added tokens that the templates of `chat_format` spell, or that were sampled."""
+    candidate_templates: list[str | None] = []
+    """The templates of which one rendered its last conversation, after None if it may have none.
+
+    Version 4 of `prepare` does not state whether a corpus has only text pairs.
+    """
+    has_text_pairs: bool = False
+    """Whether it states any. They begin with the prefix of its tokenizer.json."""
 
 
 @dataclass(frozen=True)
@@ -67,6 +75,7 @@ class DocumentFormat:
     """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
     chat_format: ChatFormat | None = None
     """That of the last source that `prepare --format chat` has rendered."""
+    has_text_pairs: bool = False
 
 
 def describe_source(
@@ -76,10 +85,14 @@ def describe_source(
     answer_stop_ids, inner_ids, final_ids = list[int](), list[int](), list[int]()
     chat_format, sampled_ids, unscanned_tokenizer = None, [], None
     chat_tokens: dict[int, AddedToken] = {}
+    candidate_templates: list[str | None] = [None]
     for corpus in corpora:
         if chat := corpus.chat_format:
             if (chat.template or chat.tool_template) and not chat.has_only_text_pairs:
                 chat_format, chat_tokens = chat, corpus.tokenizer.get_added_tokens_decoder()
+                if not _may_have_only_text_pairs(corpus, chat, run):
+                    candidate_templates.clear()
+                candidate_templates.append(chat.template or chat.tool_template)
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
             ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
@@ -108,6 +121,23 @@ def describe_source(
         inner_ids,
         final_ids,
         template_tokens,
+        candidate_templates,
+        any(part.text_pair_count for corpus in corpora for part in corpus.state.parts),
+    )
+
+
+def _may_have_only_text_pairs(corpus: PreparedCorpus, chat: ChatFormat, run: RunConfig) -> bool:
+    """The prompt of a text pair has no special token but the prefix and the unknown token."""
+    if chat.stop_ids or corpus.state.options.chat_template:
+        return False
+    if corpus.state.options.keep_special_tokens:
+        return True
+    template_ids = list(
+        {*_list_special_ids(corpus.tokenizer)} - {*get_prefix_ids(corpus.tokenizer)}
+    )
+    return not any(
+        np.isin(ids[~is_target[:-1]], template_ids).any()
+        for ids, is_target in _read_masked_blocks(corpus.files, run)
     )
 
 
@@ -118,6 +148,7 @@ def find_document_format(
     eos_token: str | None,
     source_changes: Mapping[str, str],
     recorded_formats: Mapping[str, SourceFormat],
+    is_override: bool,
 ) -> DocumentFormat:
     """Read the format from the corpus. `eos_token` overrides its separator.
 
@@ -125,13 +156,10 @@ def find_document_format(
     candidates: a chat model's tokenizer names the end of a turn, for example.
     `run` omits the files of the sources in `source_changes`, which now hold another corpus.
     The sources that can be read, or are in `recorded_formats`, count even if others cannot.
+    `is_override` is whether --tokenizer names `tokenizer`.
     """
     given_ids = [_get_separator_id(tokenizer, eos_token)] if eos_token else []
-    special_ids = [
-        index
-        for index, token in sorted(tokenizer.get_added_tokens_decoder().items())
-        if token.special and token.content not in _UNKNOWN_TOKENS
-    ]
+    special_ids = _list_special_ids(tokenizer)
     prefix_ids = get_prefix_ids(tokenizer)
     stated_ids = [] if run.data.separator_token_id is None else [run.data.separator_token_id]
     files, corpora, named_formats, errors = _read_sources(
@@ -142,7 +170,8 @@ def find_document_format(
     added_tokens = _find_missing_tokens(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
-    chat_format = _select_chat_format(run, tokenizer, named_formats)
+    chat_format = _select_chat_format(tokenizer, named_formats, is_override)
+    has_text_pairs = any(item.has_text_pairs for item in formats)
     try:
         if failures:
             raise failures[0]
@@ -163,7 +192,7 @@ def find_document_format(
         prefix_ids = prefix_ids if run.model.init_from else []
         separator_ids = known_ids or special_ids or list(declared_ids)
         return DocumentFormat(
-            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format
+            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format, has_text_pairs
         )
     if errors and not given_ids:
         logger.warning(
@@ -171,16 +200,13 @@ def find_document_format(
             "another",
             errors[0],
         )
-    weighted_names = {source.name for source in run.data.list_sources() if source.weight}
-    trained_formats = [item for name, item in named_formats.items() if name in weighted_names]
-    formats = trained_formats or formats
     sampled_ids = {*counts, *(index for item in formats for index in item.sampled_ids)}
     corpus_prefix_ids = prefix_ids if sampled_ids >= {*prefix_ids} else []
     if formats:
-        early_ids = {index for item in trained_formats for index in item.inner_ids}
-        early_ids -= {index for item in trained_formats for index in item.final_ids}
+        early_ids = {index for item in formats for index in item.inner_ids}
+        early_ids -= {index for item in formats for index in item.final_ids}
         separator_ids = [
-            i for f in reversed(trained_formats) for i in f.answer_stop_ids if i not in early_ids
+            i for f in reversed(formats) for i in f.answer_stop_ids if i not in early_ids
         ]
         separator_ids += stated_ids + [index for item in formats for index in item.separator_ids]
         # Rendered chats end their turns with these. The sample may hold none of the chats.
@@ -191,6 +217,7 @@ def find_document_format(
             added_tokens,
             corpus_tokenizer,
             chat_format,
+            has_text_pairs,
         )
     candidate_ids = list(declared_ids)
     if not {*stated_ids} & {*special_ids}:
@@ -204,17 +231,29 @@ def find_document_format(
 
 
 def _select_chat_format(
-    run: RunConfig, tokenizer: Tokenizer, formats: Mapping[str, SourceFormat]
+    tokenizer: Tokenizer, formats: dict[str, SourceFormat], is_override: bool
 ) -> ChatFormat | None:
-    """Return that of the last source that has a template and a weight."""
-    for source in reversed(run.data.list_sources()):
-        source_format = formats.get(source.name)
-        if source.weight and source_format and source_format.chat_format:
+    """Return that of the last source that has a template, or None to keep the tokenizer's."""
+    templates = set[str | None]()
+    for source_format in reversed(formats.values()):
+        templates.update(source_format.candidate_templates)
+        if source_format.chat_format and None not in source_format.candidate_templates:
+            break
+    if len(templates - {None}) > 1:
+        if is_override:
+            return None
+        raise InputError(
+            "the corpora have different chat templates, and an earlier release prepared the last "
+            "one without recording whether it has only prompt and completion strings, which use "
+            "none; --tokenizer must name a directory with the template to export"
+        )
+    for name, source_format in reversed(formats.items()):
+        if source_format.chat_format:
             for index, token in source_format.template_tokens.items():
                 if (other := tokenizer.id_to_token(index)) not in (None, token):
                     raise InputError(
                         f"its id {index} is {other!r}, but the chat template of source "
-                        f"{source.name!r} needs {token!r}, as in the tokenizer that prepared it"
+                        f"{name!r} needs {token!r}, as in the tokenizer that prepared it"
                     )
             return source_format.chat_format
     return None
@@ -228,7 +267,8 @@ def _read_sources(
 ) -> tuple[list[File], list[PreparedCorpus], dict[str, SourceFormat], list[InputError]]:
     """Return the files and prepared corpora of the readable sources, and all known formats.
 
-    Also return the errors of the sources that are neither readable nor recorded.
+    Also return the errors of the sources that are neither readable nor recorded. A source without
+    a weight supplies only its prepared corpora, for their tokenizers.
     """
     files: list[File] = []
     corpora: dict[str, PreparedCorpus] = {}
@@ -241,6 +281,8 @@ def _read_sources(
             source_files = list_token_files(source.files or ())
             source_corpora = find_prepared_corpora(source_files)
             corpora |= {corpus.location: corpus for corpus in source_corpora}
+            if not source.weight:
+                continue
             files += source_files
             if source_corpora and not source_format:
                 source_format = describe_source(run, source_files, source_corpora)
@@ -249,8 +291,8 @@ def _read_sources(
                 sampled_ids = list(_count_tokens(source_files, run))
                 source_format = SourceFormat([], stop_ids, True, None, sampled_ids)
         except InputError as error:
-            errors += [] if source_format else [error]
-        if source_format:
+            errors += [error] if source.weight and not source_format else []
+        if source.weight and source_format:
             formats[source.name] = source_format
     return files, list(corpora.values()), formats, errors
 
@@ -338,6 +380,14 @@ def _find_missing_tokens(
     return missing_tokens
 
 
+def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
+    return [
+        index
+        for index, token in sorted(tokenizer.get_added_tokens_decoder().items())
+        if token.special and token.content not in _UNKNOWN_TOKENS
+    ]
+
+
 def get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
     encoding = tokenizer.encode("a")
     return list(encoding.ids[: len(list(takewhile(bool, encoding.special_tokens_mask)))])
@@ -358,9 +408,10 @@ def _count_tokens(files: Sequence[File], run: RunConfig) -> dict[int, int]:
     return dict(zip(ids.tolist(), counts.tolist(), strict=True))
 
 
-def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
-    """Return the special tokens that are the last target of an answer, and never another one."""
-    last_ids, inner_ids = set[int](), set[int]()
+def _read_masked_blocks(
+    files: Sequence[File], run: RunConfig
+) -> Iterator[tuple[NDArray[np.integer], NDArray[np.bool_]]]:
+    """Yield the ids of each block, and whether they and the token after them are targets."""
     for file in files:
         if not (mask_file := find_companion(file, MASK_SUFFIX)):
             continue
@@ -368,11 +419,15 @@ def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Toke
         for start in range(0, array.token_count, _SAMPLE_TOKENS):
             ids = np.frombuffer(read_blocks(file, array, start, _SAMPLE_TOKENS), array.dtype)
             mask = mask_file.read_range(start, min(ids.size + 1, array.token_count - start))
-            is_target = np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
-            last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
-            inner_ids.update(
-                np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist()
-            )
+            yield ids, np.frombuffer(mask.ljust(ids.size + 1, b"\0"), np.uint8) != 0
+
+
+def _scan_answer_stop_ids(files: Sequence[File], run: RunConfig, tokenizer: Tokenizer) -> list[int]:
+    """Return the special tokens that are the last target of an answer, and never another one."""
+    last_ids, inner_ids = set[int](), set[int]()
+    for ids, is_target in _read_masked_blocks(files, run):
+        last_ids.update(ids[is_target[:-1] & ~is_target[1:]].tolist())
+        inner_ids.update(np.flatnonzero(np.bincount(ids[is_target[:-1] & is_target[1:]])).tolist())
     added_tokens = tokenizer.get_added_tokens_decoder()
     return [
         i for i in sorted(last_ids - inner_ids) if i in added_tokens and added_tokens[i].special

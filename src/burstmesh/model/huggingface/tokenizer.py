@@ -196,6 +196,7 @@ def export_tokenizer(
     base_generation: GenerationSettings,
     source_changes: Mapping[str, str],
     recorded_formats: Mapping[str, SourceFormat],
+    is_override: bool,
 ) -> ExportedTokenizer:
     """Write the tokenizer `source`: a tokenizer.json file, a directory or a Hugging Face name."""
     files, is_fine_tuned = _SourceFiles(source), bool(run.model.init_from)
@@ -213,7 +214,7 @@ def export_tokenizer(
         roles = _find_token_roles(tokenizer.token_to_id, declared)
         declared_ids = [roles["eos"], *stop_ids] if "eos" in roles else stop_ids
         document = find_document_format(
-            run, tokenizer, declared_ids, eos_token, source_changes, recorded_formats
+            run, tokenizer, declared_ids, eos_token, source_changes, recorded_formats, is_override
         )
         # A fine-tuned model can still end its answers as its base did.
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
@@ -226,6 +227,8 @@ def export_tokenizer(
         if is_fine_tuned and (is_base or model_type in model_types) and _has_builtin_class(files):
             defaults = get_class_defaults(config.get("tokenizer_class") or model_type, tokenizer)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
+            if document.has_text_pairs:  # `prepare` gave them the prefix of tokenizer.json.
+                config["add_bos_token"] = bool(get_prefix_ids(tokenizer))
             has_new_template = _apply_template_settings(tokenizer, declared | config)
             config = _convert_to_generic_class(config, content)
             has_dropout = files.read_json(TOKENIZER_FILE_NAME)["model"].get("dropout")
