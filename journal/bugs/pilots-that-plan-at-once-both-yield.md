@@ -1,7 +1,9 @@
-# Pilots that plan at the same instant both give up their extra processes
+# Pilots that planned at the same instant both gave up their extra processes
 
 - **Found by** an independent tester (a model), in a fix that was never released.
-- **Symptom:** two pilots share a limit that holds the aggregators of one. After an amendment, neither had any in 2 of 14 trials, until it exited. That costs only speed.
-- **Cause:** each reads the claims before it sets its own, so both can take the large plan. Each then sees the other's claim, and keeps that minimum.
-- **Open.** No fix was tried. Letting a pilot take memory back restarted all its workers whenever another came or left. Untried: break the tie by the claims' offsets.
-- **Test:** `test_one_of_two_pilots_that_claim_at_once_keeps_the_roles_that_fit` is expected to fail.
+- **Symptom:** two pilots share a limit that holds the aggregators of one. After an amendment, neither had any in 2 of 14 trials, until it exited. That cost only speed.
+- **Cause:** each read the claims before it set its own, so both could take the large plan. Each then saw the other's claim, and kept that minimum.
+- **Fix:** a pilot holds an `flock` on each limit's file from the read to its claim. A cgroup's file is now its `memory.stat`, since an owner keeps the directory locked.
+- **Rejected:** letting a pilot take memory back restarted all its workers whenever another came or left. A tie-break by offsets would let a pilot ignore a newcomer's workers (on paper).
+- **Cost:** beside a pilot that is paused with the lock, the others wait 0.5 s and then plan without it, as before. Speed is not measured.
+- **Tests:** `test_one_of_two_pilots_that_claim_at_once_keeps_the_roles_that_fit`, `test_a_pilot_that_is_paused_with_the_lock_blocks_no_other`.

@@ -1,11 +1,14 @@
 """Finding this process's cgroup, and the ownership of the groups beneath it."""
 
+import asyncio
 import contextlib
 import math
 import os
 import signal
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -142,16 +145,50 @@ def test_a_pilot_keeps_its_roles_when_another_pilot_leaves():
     assert [call.args[1] for call in plan.choose_roles.call_args_list] == [3, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both keep the minimum that they saw")
-def test_one_of_two_pilots_that_claim_at_once_keeps_the_roles_that_fit():
-    plan = HostPlan((HostOption(("aggregator",), 600, 0),))
-    pilots = [Mock(_available_bytes=math.inf, _settings=Mock(worker_count=2)) for _ in range(2)]
-    claims = [0, 0]
-    for _ in range(3):  # Each reads the other's claim before either sets its own.
-        for pilot, other_bytes in zip(pilots, reversed(claims), strict=True):
-            pilot._memory_claim.read_available_bytes.return_value = PILOT_BYTES + 1000 - other_bytes
-        claims = [600 * len(Pilot._choose_roles(pilot, plan)) for pilot in pilots]
-    assert sorted(claims) == [0, 600]
+@pytest.fixture
+def create_claim(tmp_path, monkeypatch):
+    """The claims share a cgroup whose limit leaves 1,000 bytes beside two pilots."""
+    write_files(tmp_path, {"memory.max": 2 * PILOT_BYTES + 1000, "memory.stat": "anon 0"})
+    monkeypatch.setattr(cgroups, "_find_own_directories", lambda: {"": tmp_path})
+    monkeypatch.setattr(memory_claims, "MACHINE_PATH", tmp_path / "absent")
+    with contextlib.ExitStack() as cleanups:
+        cleanups.enter_context(cgroups._lock_directory(tmp_path))  # As its owner does.
+        yield lambda: cleanups.enter_context(contextlib.closing(MemoryClaim()))
+
+
+def test_one_of_two_pilots_that_claim_at_once_keeps_the_roles_that_fit(create_claim, monkeypatch):
+    def run_pilot(claim):
+        def read_available_bytes():
+            available_bytes = MemoryClaim.read_available_bytes(claim)
+            with contextlib.suppress(threading.BrokenBarrierError):
+                reads.wait(timeout=0.5)  # Unless the other is excluded, both read before a claim.
+            return available_bytes
+
+        claim.read_available_bytes = read_available_bytes
+        pilot = Pilot.__new__(Pilot)
+        pilot._settings = Mock(worker_count=2, adds_aggregators=True)
+        pilot._memory_claim, pilot._available_bytes = claim, math.inf
+        pilot._has_cpu_set, pilot._last_warnings = True, {}
+        for _ in range(3):
+            polls.wait(timeout=60)
+            asyncio.run(pilot._adopt_plan(HostPlan((HostOption(("aggregator",), 600, 0),))))
+        return pilot._planned_roles
+
+    monkeypatch.setattr(memory_claims, "LOCK_TIMEOUT_S", 60)
+    reads, polls = threading.Barrier(2), threading.Barrier(2)
+    with ThreadPoolExecutor(2) as threads:
+        roles = sorted(threads.map(run_pilot, [create_claim(), create_claim()]))
+    assert roles == [(), ("aggregator",)]
+
+
+def test_a_pilot_that_is_paused_with_the_lock_blocks_no_other(create_claim):
+    async def claim_memory():
+        async with paused.lock_limits(), asyncio.timeout(60), other.lock_limits():
+            other.set_claimed_bytes(1000)
+
+    paused, other = create_claim(), create_claim()
+    asyncio.run(claim_memory())
+    assert paused.read_available_bytes() == 2 * PILOT_BYTES
 
 
 def test_claims_on_the_machine_do_not_depend_on_the_mount_of_proc():

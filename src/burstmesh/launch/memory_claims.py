@@ -4,11 +4,14 @@ A claim of N bytes is a shared lock on N bytes, at a random offset, of a file th
 limit. It needs no write permission, is visible across namespaces, and ends with its process.
 """
 
+import asyncio
 import contextlib
 import fcntl
 import os
 import secrets
 import struct
+import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +22,9 @@ MACHINE_PATH = (
     _TIME_NAMESPACE_PATH if os.path.exists(_TIME_NAMESPACE_PATH) else Path("/proc/meminfo")
 )
 """Each mount of /proc has its own inodes, but containers usually share the time namespace's."""
+LOCK_TIMEOUT_S = 0.5
+"""The holder of a lock may be paused."""
+_LOCK_RETRY_DELAY_S = 0.005
 _MAX_CLAIM_BYTES = 1 << 42
 _LOCK_SPACE_BYTES = 1 << 62
 _F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # From Linux's fcntl.h. Some Python builds lack them.
@@ -39,7 +45,12 @@ class MemoryClaim:
         self._offset = _MAX_CLAIM_BYTES * secrets.randbelow(_LOCK_SPACE_BYTES // _MAX_CLAIM_BYTES)
         self._limits: list[_Limit] = []
         physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-        limits = [limit for limit in list_memory_limits() if limit[1] < physical_bytes]
+        # A group's directory is locked for as long as its owner lives.
+        limits = [
+            (directory / "memory.stat", limit_bytes, free_bytes)
+            for directory, limit_bytes, free_bytes in list_memory_limits()
+            if limit_bytes < physical_bytes
+        ]
         descriptors: dict[Path, int] = {}  # A group can have two limits.
         limits.append((MACHINE_PATH, physical_bytes, physical_bytes))
         for path, limit_bytes, free_bytes in limits:
@@ -50,6 +61,20 @@ class MemoryClaim:
                 _Limit(descriptor, limit_bytes, free_bytes, _sum_claims(descriptor))
             )
         self._descriptors = list(descriptors.values())
+
+    @contextlib.asynccontextmanager
+    async def lock_limits(self) -> AsyncIterator[None]:
+        """Exclude the other pilots between `read_available_bytes` and `set_claimed_bytes`."""
+        deadline = time.monotonic() + LOCK_TIMEOUT_S
+        try:
+            for descriptor in self._descriptors:  # Innermost first, in every pilot.
+                while not _try_lock(descriptor) and time.monotonic() < deadline:
+                    await asyncio.sleep(_LOCK_RETRY_DELAY_S)
+            yield
+        finally:
+            for descriptor in self._descriptors:
+                with contextlib.suppress(OSError):
+                    fcntl.flock(descriptor, fcntl.LOCK_UN)
 
     def read_available_bytes(self) -> int:
         """Return what the limits leave beside the other claims and the usage at the start.
@@ -74,6 +99,15 @@ class MemoryClaim:
     def close(self) -> None:
         while self._descriptors:
             os.close(self._descriptors.pop())
+
+
+def _try_lock(descriptor: int) -> bool:
+    """Return False if another open file has the lock. `flock` needs no write permission."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:  # A sandbox may lack these locks.
+        return not isinstance(error, BlockingIOError)
+    return True
 
 
 def _sum_claims(descriptor: int | None) -> int:

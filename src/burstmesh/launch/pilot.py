@@ -233,15 +233,13 @@ class Pilot:
 
     async def _follow_host_plans(self) -> WorkerExit:
         """Never returns. A lone worker stays alone, since it may have only one batch slot."""
-        settings, worker_count = self._settings, self._settings.worker_count
+        settings = self._settings
         slots: defaultdict[str, list[asyncio.Task[WorkerExit]]] = defaultdict(list)
         plan, previous_plan = await self._host_plans.get(), None
         async with asyncio.TaskGroup() as group:
             while True:
                 had_caches, previous_roles = self._has_caches(), self._planned_roles
-                if settings.adds_aggregators and worker_count > 1:
-                    self._planned_roles = self._choose_roles(plan)
-                self._claim_memory(plan)
+                await self._adopt_plan(plan)
                 self._has_host_plan.set()
                 counts = Counter(self._planned_roles)
                 counts[AGGREGATOR_ROLE] -= settings.has_aggregator
@@ -265,6 +263,13 @@ class Pilot:
                 with contextlib.suppress(TimeoutError):  # Other pilots' claims may have changed.
                     async with asyncio.timeout(POLL_INTERVAL_S):
                         plan = await self._host_plans.get()
+
+    async def _adopt_plan(self, plan: HostPlan) -> None:
+        """Two pilots that chose at once could claim the same memory, and would then both yield."""
+        async with self._memory_claim.lock_limits():
+            if self._settings.adds_aggregators and self._settings.worker_count > 1:
+                self._planned_roles = self._choose_roles(plan)
+            self._claim_memory(plan)
 
     def _claim_memory(self, plan: HostPlan) -> None:
         """Without options, no pilot of this run could use less memory for another one."""
