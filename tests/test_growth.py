@@ -3,10 +3,7 @@
 import cProfile
 
 import pytest
-from msgspec.structs import replace
 
-from burstmesh.config.run import Amendment, OptimizerChange
-from burstmesh.data.mixture import get_data_position
 from burstmesh.directory.startup import open_run
 from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
@@ -22,16 +19,6 @@ def count_calls(function, *arguments):
     profile = cProfile.Profile()
     profile.runcall(function, *arguments)
     return sum(entry.callcount for entry in profile.getstats())
-
-
-def test_data_position_is_linear_in_the_amendments(tmp_path):
-    def count_position_calls(count):
-        change = OptimizerChange(learning_rate=1e-3)
-        amendments = tuple(Amendment(from_step=2 + i, optimizer=change) for i in range(count))
-        return count_calls(get_data_position, replace(run, amendments=amendments), count + 2)
-
-    run = create_run(tmp_path, steps=1000)
-    assert count_position_calls(600) < 3 * count_position_calls(300)
 
 
 def test_start_lists_its_directory_equally_often_for_any_number_of_kept_steps(

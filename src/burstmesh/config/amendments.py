@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -107,7 +107,8 @@ def list_used_streams(run: RunConfig, step: int) -> list[AddedStream]:
 
 def find_dropped_streams(run: RunConfig, step: int) -> set[AddedStream]:
     """Return the added streams that no step after `step` uses."""
-    steps = [step + 1, *(a.from_step for a in run.amendments if a.from_step > step)]
+    changes = (a for a in run.amendments if a.from_step > step and (a.data or a.evaluation))
+    steps = [step + 1, *(amendment.from_step for amendment in changes)]
     used = {stream for first_step in steps for stream in list_used_streams(run, first_step)}
     return set(list_added_streams(run.amendments)) - used
 
@@ -189,8 +190,10 @@ def is_equivalent(first: Amendments, second: Amendments) -> bool:
 
 def find_first_change(first: Amendments, second: Amendments) -> int | None:
     """Return the first step whose settings differ between the two lists."""
-    steps = sorted({amendment.from_step for amendment in first + second})
-    return next((s for s in steps if get_settings_id(first, s) != get_settings_id(second, s)), None)
+    for old, new in zip_longest(first, second):
+        if not (old and new and is_equivalent((old,), (new,))):
+            return min(amendment.from_step for amendment in (old, new) if amendment)
+    return None
 
 
 def find_past_change(committed: Amendments, proposed: Amendments, step: int) -> str | None:

@@ -1,6 +1,8 @@
 """The run config: the settings that all members share and that determine every step's result."""
 
-from functools import lru_cache
+from bisect import bisect_right
+from functools import cached_property
+from itertools import accumulate
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -298,7 +300,7 @@ class ShardSettings(Section, frozen=True, kw_only=True):
     """See `RunConfig.get_quantum_shift`."""
 
 
-class RunConfig(Section, frozen=True, kw_only=True):
+class RunConfig(Section, frozen=True, kw_only=True, dict=True):
     """The fields other than `amendments` are the run's immutable identity.
 
     Read whatever an Amendment can change from `get_settings(step)`.
@@ -334,7 +336,13 @@ class RunConfig(Section, frozen=True, kw_only=True):
         """Return the config in which the amendments up to `step` are applied, and none remains."""
         if not self.amendments:
             return self
-        return _apply_amendments(self, sum(a.from_step <= step for a in self.amendments))
+        return self._all_settings[bisect_right(self.amendments, step, key=lambda a: a.from_step)]
+
+    @cached_property
+    def _all_settings(self) -> tuple["RunConfig", ...]:
+        """By the number of applied amendments. A cache's key would hash them all in each call."""
+        initial = replace(self, amendments=())
+        return tuple(accumulate(self.amendments, apply_amendment, initial=initial))
 
     def apply_model_amendments(self, step: int) -> "RunConfig":
         """Return the config from which the engine of `step` is created."""
@@ -411,35 +419,30 @@ def get_default_resolution(run: RunConfig) -> int:
     return MUON_RESOLUTION if is_amplified and run.numerics_version >= 6 else DEFAULT_RESOLUTION
 
 
-@lru_cache(maxsize=256)
-def _apply_amendments(run: RunConfig, amendment_count: int) -> RunConfig:
-    steps, batch, optimizer = run.steps, run.batch, run.optimizer
-    precision, data, evaluation = run.precision, run.data, run.evaluation
-    model = run.model
-    for amendment in run.amendments[:amendment_count]:
-        steps, batch = amendment.steps or steps, amendment.batch or batch
-        precision = amendment.precision or precision
-        if amendment.model:
-            model = replace(model, **_get_changes(amendment.model))
-        if amendment.optimizer:
-            optimizer = replace(optimizer, **_get_changes(amendment.optimizer))
-        if amendment.data:
-            data = replace(data, files=None, sources=amendment.data.sources)
-        if amendment.evaluation:
-            changes = _get_changes(replace(amendment.evaluation, digest=None))
-            if changes.keys() & {"files", "sources"}:
-                changes = {"files": None, "sources": None} | changes
-            evaluation = replace(evaluation or EvaluationConfig(), **changes)
+def apply_amendment(settings: RunConfig, amendment: Amendment) -> RunConfig:
+    """Return the settings that follow `settings`, which is a result of `get_settings`."""
+    model, optimizer = settings.model, settings.optimizer
+    data, evaluation = settings.data, settings.evaluation
+    if amendment.model:
+        model = replace(model, **_get_changes(amendment.model))
+    if amendment.optimizer:
+        optimizer = replace(optimizer, **_get_changes(amendment.optimizer))
+    if amendment.data:
+        data = replace(data, files=None, sources=amendment.data.sources)
+    if amendment.evaluation:
+        changes = _get_changes(replace(amendment.evaluation, digest=None))
+        if changes.keys() & {"files", "sources"}:
+            changes = {"files": None, "sources": None} | changes
+        evaluation = replace(evaluation or EvaluationConfig(), **changes)
     return replace(
-        run,
-        steps=steps,
-        precision=precision,
+        settings,
+        steps=amendment.steps or settings.steps,
+        precision=amendment.precision or settings.precision,
         model=model,
-        batch=batch,
+        batch=amendment.batch or settings.batch,
         optimizer=optimizer,
         data=data,
         evaluation=evaluation,
-        amendments=(),
     )
 
 

@@ -1,5 +1,7 @@
 """Validation of a run's initial settings, and of the settings after each amendment."""
 
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
 from burstmesh.config.run import (
@@ -13,8 +15,16 @@ from burstmesh.config.run import (
     OptimizerConfig,
     Precision,
     RunConfig,
+    apply_amendment,
 )
 from burstmesh.errors import InputError
+
+
+class _KnownSources(NamedTuple):
+    """The first occurrence of each stream."""
+
+    by_name: dict[str, DataSource]
+    by_files: dict[tuple[str, ...] | None, DataSource]
 
 
 def complete_amendments(run: RunConfig) -> RunConfig:
@@ -25,7 +35,7 @@ def complete_amendments(run: RunConfig) -> RunConfig:
             if run.data.files
             else "missing key data.files (or data.sources)"
         )
-    sources: dict[str, DataSource] = {}
+    sources = _KnownSources({}, {})
     if any(source.continues or source.digest for source in run.data.list_sources()):
         raise InputError("data.sources: continues and digest belong in amendments only")
     _complete_sources(run.data.list_sources(), sources, is_initial=True)
@@ -38,23 +48,27 @@ def complete_amendments(run: RunConfig) -> RunConfig:
     _check_schedule(run, run.optimizer)
     _check_resolution(run)
     _check_muon_keys(run.optimizer)
-    completed = replace(run, amendments=())
+    settings, previous_step, amendments = replace(run, amendments=()), 0, []
     for index, amendment in enumerate(run.amendments):
         try:
-            completed = _append_amendment(completed, amendment, sources)
+            completed = _complete_amendment(settings, previous_step, amendment, sources)
+            settings, previous_step = apply_amendment(settings, completed), amendment.from_step
+            _check_schedule(settings, amendment.optimizer or OptimizerChange())
+            _check_resolution(settings)
         except InputError as error:
             subject = f"amendments[{index}] (from_step = {amendment.from_step})"
             raise InputError(f"{subject}: {error}") from None
-    return completed
+        amendments.append(completed)
+    return replace(run, amendments=tuple(amendments))
 
 
-def _append_amendment(
-    run: RunConfig, amendment: Amendment, sources: dict[str, DataSource]
-) -> RunConfig:
-    from_step, previous = amendment.from_step, run.get_settings(amendment.from_step)
-    if run.amendments and from_step <= run.amendments[-1].from_step:
+def _complete_amendment(
+    previous: RunConfig, previous_step: int, amendment: Amendment, sources: _KnownSources
+) -> Amendment:
+    """`previous` are the settings from `previous_step` on."""
+    if (from_step := amendment.from_step) <= previous_step:
         raise InputError(
-            f"from_step must be greater than the previous one, {run.amendments[-1].from_step}; "
+            f"from_step must be greater than the previous one, {previous_step}; "
             "an amendment that is not in effect yet can be edited or moved"
         )
     if amendment == Amendment(from_step=from_step):
@@ -64,9 +78,9 @@ def _append_amendment(
     if (steps := amendment.steps or previous.steps) < from_step:
         raise InputError(f"steps = {steps} must be at least from_step")
     # A stored run of version 2 may have committed one, so that gets a warning instead.
-    if run.numerics_version > 2 and (problem := find_elapsed_warmup(run, amendment)):
+    if previous.numerics_version > 2 and (problem := find_elapsed_warmup(previous, amendment)):
         raise InputError(problem)
-    if amendment.model and run.model.family != "llama":
+    if amendment.model and previous.model.family != "llama":
         raise InputError(
             "model.context_length and model.rope_theta can change only in a rotary model, "
             'with model.family = "llama"'
@@ -80,22 +94,19 @@ def _append_amendment(
         _check_held_out_sources(evaluation, needs_files=not previous.evaluation)
         if previous.evaluation and evaluation.files in (None, previous.evaluation.files):
             amendment = replace(amendment, evaluation=replace(evaluation, files=None, digest=None))
-    run = replace(run, amendments=(*run.amendments, amendment))
-    _check_schedule(run.get_settings(from_step), amendment.optimizer or OptimizerChange())
-    _check_resolution(run.get_settings(from_step))
-    return run
+    return amendment
 
 
 def _complete_sources(
-    mixture: DataSources, sources: dict[str, DataSource], is_initial: bool = False
+    mixture: DataSources, known: _KnownSources, is_initial: bool = False
 ) -> DataSources:
-    """`sources` holds the first occurrence of each name's stream, and receives the new names."""
+    """`known` receives the new names and files."""
+    sources = known.by_name
     completed: dict[str, DataSource] = {}
     for source in mixture:
         subject = f"data.sources: {source.name!r}"
-        same_files = (known for known in sources.values() if known.files == source.files)
         first = sources.get(source.name) or sources.get(source.stream_name)
-        first = first or next(same_files, None)
+        first = first or known.by_files.get(source.files)
         if first and source.continues and sources.get(source.continues) is not first:
             raise InputError(
                 f"{subject} cannot continue {source.continues!r}: "
@@ -118,7 +129,8 @@ def _complete_sources(
         elif source.files is None or source.continues:
             known_names = f"; the earlier sources are {', '.join(sources)}" * (not is_initial)
             raise InputError(f"{subject} is a new source, so it needs files{known_names}")
-        sources[source.name] = first or source
+        sources[source.name] = first = first or source
+        known.by_files[first.files] = first
         completed[source.stream_name] = source
     if not any(source.weight for source in mixture):
         raise InputError("data.sources: every weight is 0")
