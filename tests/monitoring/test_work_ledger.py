@@ -6,7 +6,7 @@ from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, PoolReport, ShardAssignment
 from burstmesh.monitoring.step_metrics import read_step_metrics
 from burstmesh.monitoring.work_ledger import WorkLedger, count_credited_shards
-from burstmesh.pool.usage import CoreTime
+from burstmesh.pool.usage import CoreTime, PoolUsage
 from tests.support.runs import create_run, read_log, run_cli
 
 
@@ -41,14 +41,17 @@ def test_shards_that_two_labs_deliver_are_useful_once(delivering_names):
     assert repeated_s == 8 * (len(delivering_names) - 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a heartbeat's shard count does not name its step"
-)
-def test_retracted_shards_that_move_to_another_lab_are_useful_once():
+@pytest.mark.parametrize(("counts_by_step", "expected_useful_s"), [({1: 4}, 8), ({1: 2, 2: 2}, 12)])
+def test_retracted_shards_that_move_to_another_lab_are_useful_once(
+    counts_by_step, expected_useful_s
+):
     assignments = (ShardAssignment("a", (0, 2)), ShardAssignment("b", (2, 4)))
     core_times = {"a": CoreTime(10, 8, shard_count=4), "b": CoreTime(10, 4, shard_count=2)}
-    labs = WorkLedger(0.0).close_step(Plan(1, (Ballot(1, "a"), 2), assignments, {}), 4, core_times)
-    assert sum(lab.useful_core_seconds for lab in labs.values()) == 8
+    ledger, report = WorkLedger(0.0), PoolReport(usage=PoolUsage(shard_counts=counts_by_step))
+    ledger.sample_workers({"a": Heartbeat(pool=report)}, 1.0)
+    labs = ledger.close_step(Plan(1, (Ballot(1, "a"), 2), assignments, {}), 4, core_times)
+    assert sum(lab.useful_core_seconds for lab in labs.values()) == expected_useful_s
+    assert sum(lab.repeated_core_seconds for lab in labs.values()) == 12 - expected_useful_s
 
 
 def test_the_work_of_each_lab_survives_a_restart(tmp_path):

@@ -116,5 +116,6 @@ def test_shards_that_are_delivered_again_for_their_step_are_useful_once(steps):
     simulated.advance_time(SHARD_S)
     totals, shard_count = simulated.pool.usage.get_usage().totals, 2 * max(steps)
     assert totals.shard_count == shard_count
+    assert simulated.pool.usage.get_usage().shard_counts == dict.fromkeys(steps, 2)
     assert totals.useful_s == pytest.approx(shard_count * SHARD_S, rel=0.05)
     assert totals.repeated_s == pytest.approx(shard_count * SHARD_S, rel=0.05)

@@ -43,7 +43,10 @@ class WorkLedger:
         delivered = Counter({name: int(time.shard_count) for name, time in core_times.items()})
         early_counts = self._count_finished_shards(next_plan) & delivered
         current = delivered + self._early_counts - early_counts - self._late_counts
-        unused_counts = count_unused_shards(plan, shard_count, current) if plan else Counter()
+        unused_counts: Counter[str] = Counter()
+        if plan:
+            reported = self._count_reported_shards(plan.step)
+            unused_counts = count_unused_shards(plan, shard_count, current, reported)
         self._late_counts, self._early_counts = shard_counts - current, early_counts
         probed_names = {a.name for a in plan.assignments if a.is_probe} if plan else set()
         labs = {}
@@ -70,6 +73,10 @@ class WorkLedger:
             )
         return labs
 
+    def _count_reported_shards(self, step: int) -> Counter[str]:
+        usages = {name: heartbeat.pool.usage for name, heartbeat in self._peers.items()}
+        return Counter({n: usage.shard_counts.get(step, 0) for n, usage in usages.items()})
+
     def _count_finished_shards(self, plan: Plan | None) -> Counter[str]:
         counts: Counter[str] = Counter()
         for assignment in plan.assignments if plan else ():
@@ -83,19 +90,26 @@ def _compute_link_seconds(byte_count: int, bytes_per_s: float | None) -> float:
     return round(byte_count / bytes_per_s, 4) if bytes_per_s else 0.0
 
 
-def count_unused_shards(plan: Plan, shard_count: int, delivered: Counter[str]) -> Counter[str]:
-    """Return how many of each lab's `delivered` shards another lab has supplied too."""
+def count_unused_shards(
+    plan: Plan, shard_count: int, delivered: Counter[str], reported: Counter[str]
+) -> Counter[str]:
+    """Return how many of each lab's `delivered` shards another lab has supplied too.
+
+    `delivered` may include shards of other steps, and `reported` has only those of `plan.step`.
+    """
     credited = count_credited_shards(plan, shard_count)
     assigned: Counter[str] = Counter()
     for assignment in plan.assignments:
         assigned[assignment.name] += 0 if assignment.is_probe else assignment.shard_count
     # `plan` is the step's last one, so it omits a lab that was left out after its delivery.
     unused = Counter({name: count for name, count in delivered.items() if not assigned[name]})
+    unused |= (delivered & reported) - assigned  # A retraction has moved these to another lab.
     planned = delivered & assigned
     excess = max(0, planned.total() - shard_count)
     for name, count in (planned - credited).items():
-        unused[name] = min(excess, count)
-        excess -= unused[name]
+        repeated_count = min(excess, count)
+        unused[name] += repeated_count
+        excess -= repeated_count
     return unused
 
 

@@ -50,6 +50,8 @@ class PoolUsage(msgspec.Struct, frozen=True, array_like=True):
     totals: CoreTime = CoreTime()
     """Since the peer's start. An attempt counts once its assignment has ended."""
     end: PoolEnd | None = None
+    shard_counts: dict[int, int] = {}
+    """The part of `totals.shard_count` that belongs to each recent step."""
 
 
 @dataclass
@@ -91,7 +93,8 @@ class UsageMeter:
         seconds = (self._held_s, self._useful_s, self._repeated_s, self._transfer_s)
         totals = CoreTime(*seconds, self._shard_count)
         end = self._end and msgspec.structs.replace(self._end[1], age_s=now - self._end[0])
-        return PoolUsage(core_count, totals, end)
+        shard_counts = {step: len(shards) for step, shards in self._delivered_shards.items()}
+        return PoolUsage(core_count, totals, end, shard_counts)
 
     def handle_report(self, worker: Worker, report: Report, attempts: Sequence[Attempt]) -> None:
         """`attempts` are those in `report`. `worker.report` must still be the previous one."""
