@@ -1,11 +1,13 @@
 """What a peer reports while it starts, waits for others, or stops."""
 
 import json
+import math
 import os
 import signal
 import subprocess
 import time
-from unittest.mock import MagicMock
+from functools import partial
+from unittest.mock import MagicMock, Mock, patch
 
 import pytest
 
@@ -16,6 +18,7 @@ from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedRepo
 from burstmesh.monitoring.link_meter import get_link_capacities
 from burstmesh.monitoring.metrics_server import serve_metrics
 from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
+from burstmesh.monitoring.stall_timeout import StallTimeout
 from burstmesh.monitoring.status import PeerStartingError, fetch_status
 from burstmesh.monitoring.step_metrics import compute_typical_step_s
 from burstmesh.monitoring.step_recorder import StepRecorder
@@ -195,18 +198,36 @@ def test_restarted_peer_reports_no_end_that_a_majority_has_not_confirmed(tmp_pat
         assert fetch_status(first.directory).state == "finished"
 
 
-def get_state_after_a_minute(durations_s, cause=None):
-    """Return the state of a peer with a majority and workers, after steps of `durations_s`."""
-    monitor = MagicMock(divergence=None, _committed_at=time.monotonic() - 60)
-    monitor._previous_duration_s, monitor._step_duration_s = [0, 0, *durations_s][-2:]
-    monitor._is_paused.return_value = monitor._is_blocked.return_value = False
-    monitor._compute_typical_step_s.return_value = compute_typical_step_s(durations_s)
+def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
+    """Return the state of a peer with a majority and workers, after steps of `durations_s`.
+
+    `earlier_cause` lasts for all of each step but its last second.
+    """
+
+    def set_cause(cause):
+        monitor._is_blocked.return_value = cause == "majority"
+        heartbeat.pool.capacity.worker_count = int(cause != "workers")
+        node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
+        node.doubts.cross_check.list_disputed_kinds.return_value = ["canary"] * (cause == "canary")
+        node.amendments.is_fork_undecided = cause == "fork"
+
+    monitor, heartbeat, now = MagicMock(divergence=None, _latest_step=None), Mock(), 0
+    for name in ("_lacks_voters_or_workers", "_is_first_step_blocked"):
+        setattr(monitor, name, partial(getattr(Monitor, name), monitor))
+    monitor._is_paused.return_value, monitor._stall_timeout = False, StallTimeout(now)
     node = monitor._node
-    node.is_finished, node.get_peers.return_value = False, {"a": MagicMock()}
-    node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
-    node.doubts.cross_check.list_disputed_kinds.return_value = ["canary"] * (cause == "canary")
-    node.amendments.is_fork_undecided = cause == "fork"
-    return Monitor._get_state(monitor)
+    node.is_finished, node.get_peers.return_value = False, {"a": heartbeat}
+    with patch("burstmesh.monitoring.monitor.time", Mock(monotonic=lambda: now)):
+        for duration_s in durations_s:
+            set_cause(earlier_cause)
+            monitor._committed_at, end_time = math.inf, now + duration_s
+            while earlier_cause != "pause" and (now := now + 1) < end_time:
+                Monitor.log_stall(monitor)
+            monitor._stall_timeout.close_step(True, now := end_time)
+            monitor._latest_step = Mock()
+        set_cause(cause)
+        monitor._committed_at = now - 60
+        return Monitor._get_state(monitor)
 
 
 @pytest.mark.parametrize("cause", [None, "disk", "corpus", "canary", "fork"])
@@ -217,3 +238,13 @@ def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
 def test_previous_stall_does_not_hide_the_next_one():
     assert get_state_after_a_minute([1, 1, 1, 1, 3600]) == "stalled"
     assert get_state_after_a_minute([1, 1, 1, 100, 100]) == "training"
+
+
+@pytest.mark.parametrize("cause", [None, "majority", "workers", "corpus", "pause"])
+def test_wait_in_the_first_step_does_not_hide_a_stall_in_the_second(cause):
+    state = get_state_after_a_minute([100], earlier_cause=cause)
+    assert state == ("stalled" if cause else "training")
+
+
+def test_two_outages_do_not_hide_a_stall():
+    assert get_state_after_a_minute([1, 1, 1, 100, 100], earlier_cause="workers") == "stalled"

@@ -1,7 +1,6 @@
 """A running peer's status, and its log lines for commits and stalls."""
 
 import logging
-import math
 import os
 import time
 from collections import deque
@@ -22,13 +21,14 @@ from burstmesh.monitoring.link_meter import LinkMeter, get_link_capacities
 from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.open_steps import list_open_steps
 from burstmesh.monitoring.pace import RECENT_STEP_COUNT, find_pace
+from burstmesh.monitoring.stall_timeout import StallTimeout
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus, RunState
 from burstmesh.monitoring.step_metrics import (
+    MIN_STALL_TIMEOUT_S,
     STALL_FACTOR,
     StepMetrics,
     compute_core_shares,
     compute_goodput,
-    compute_stall_timeout_s,
     compute_typical_step_s,
 )
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
@@ -91,12 +91,12 @@ class Monitor:
         self._load_meter = load_meter
         self._link_delays = LinkDelays(self._committed_at)
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
-        self._step_duration_s = self._previous_duration_s = 0.0
+        self._step_duration_s = 0.0
+        self._stall_timeout = StallTimeout(self._committed_at)
         self._logged_wait = ""
 
     def handle_commit(self, record: StepRecord) -> None:
         now = time.monotonic()
-        self._previous_duration_s = self._step_duration_s
         self._step_duration_s, self._committed_at = now - self._committed_at, now
         if self._is_evaluation_step(record.step):
             self._evaluated_record = record
@@ -136,6 +136,7 @@ class Monitor:
             ),
         )
         self._recorder.write_step(metrics)
+        self._stall_timeout.close_step(metrics.is_timed, now)
         self._latest_step, speed = metrics, ""
         if metrics.is_timed:
             self._recent_steps.append(metrics)
@@ -161,6 +162,8 @@ class Monitor:
             self._outdated_dials[name] = dial if dial and dial.close_reason else None
         if self._is_blocked():
             self._blocked_until = time.monotonic()
+        is_waiting = self._lacks_voters_or_workers() or self._is_first_step_blocked()
+        self._stall_timeout.record_sample(is_waiting, time.monotonic())
         self._link_meter.sample_links(links, time.monotonic())
         self._link_delays.add_sample(find_transfer_wait(self._node), time.monotonic())
         waited_s = time.monotonic() - self._committed_at
@@ -234,17 +237,25 @@ class Monitor:
         if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
             return "finished"
         waited_s = time.monotonic() - self._committed_at
-        has_workers = any(peer.pool.capacity.worker_count for peer in node.get_peers().values())
-        if self._is_blocked() or not has_workers:
-            return "stalled" if waited_s > MIN_STALL_S else "training"
-        # One long step may have been a stall, but two show that steps have become longer.
-        latest_s = min(self._step_duration_s, self._previous_duration_s or math.inf)
-        if not (step_s := max(self._compute_typical_step_s() or 0.0, latest_s)):
-            has_error = node.disk.error or node.contribution.corpus_error
-            is_disputed = node.doubts.cross_check.list_disputed_kinds()
-            if not (has_error or is_disputed or node.amendments.is_fork_undecided):
-                return "training"  # The first step can take any time.
-        return "stalled" if waited_s > compute_stall_timeout_s(step_s) else "training"
+        if self._lacks_voters_or_workers():
+            timeout_s = MIN_STALL_S
+        elif self._is_first_step_blocked():
+            timeout_s = MIN_STALL_TIMEOUT_S
+        else:
+            timeout_s = self._stall_timeout.compute_timeout_s()
+        return "stalled" if waited_s > timeout_s else "training"
+
+    def _lacks_voters_or_workers(self) -> bool:
+        peers = self._node.get_peers().values()
+        return self._is_blocked() or not any(peer.pool.capacity.worker_count for peer in peers)
+
+    def _is_first_step_blocked(self) -> bool:
+        """Return whether this process's first step has a cause that needs an operator."""
+        node = self._node
+        has_error = node.disk.error or node.contribution.corpus_error
+        is_disputed = node.doubts.cross_check.list_disputed_kinds()
+        has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
+        return bool(has_cause) and self._latest_step is None
 
     def _compute_typical_step_s(self) -> float | None:
         return compute_typical_step_s([step.duration_s for step in self._recent_steps])
