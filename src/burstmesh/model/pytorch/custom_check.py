@@ -15,6 +15,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.pytorch.autograd_stage import use_call_modes, use_eager_backend
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.custom_history import find_history_problem
 from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
 from burstmesh.model.pytorch.losses import sum_token_losses
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
@@ -79,8 +80,10 @@ def check_custom_model(
         expected_loss = _compute_plain_gradient(run, modules, tokens)
     except Exception:  # The perturbed parameters may be outside the model's domain.
         _check_repeated_pass(run, layout, modules, weights, tokens)
-        return
-    _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
+    else:
+        _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
+    if problem := find_history_problem(run, modules, torch.from_numpy(tokens).long()[None, :-1]):
+        _refuse_new_run(run, InputError(f"{prefix}: {problem}; {_REQUIREMENTS}"))
 
 
 def _check_repeated_pass(
@@ -98,10 +101,14 @@ def _check_repeated_pass(
         with _report_errors(subject, f"; {_REQUIREMENTS}"):
             _compute_plain_gradient(run, modules, tokens)
     except InputError as error:
-        if run.numerics_version >= 6:
-            raise
-        # An earlier release began this run, which must stay open to new members.
-        logger.warning("this run trains another model than its factory's: %s", error)
+        _refuse_new_run(run, error)
+
+
+def _refuse_new_run(run: RunConfig, error: InputError) -> None:
+    if run.numerics_version >= 6:
+        raise error
+    # An earlier release began this run, which must stay open to new members.
+    logger.warning("this run trains another model than its factory's: %s", error)
 
 
 def sample_logits(run: RunConfig, modules: nn.Sequential) -> list[float]:

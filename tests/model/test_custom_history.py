@@ -1,0 +1,126 @@
+"""A model whose logits depend on earlier calls is refused, however small or rare the effect is."""
+
+import random
+
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from burstmesh.errors import InputError
+from burstmesh.model.engines import get_layout
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.pytorch import custom_history
+from burstmesh.model.pytorch.custom_check import _create_tokens
+from tests.model.test_custom_stages import CONTEXT_LENGTH, VOCAB_SIZE, WIDTH, Function
+from tests.support.tasks import create_run
+
+SEPARATOR_ID = CONTEXT_LENGTH - 1
+"""The last id of the first sequence of consecutive ones."""
+
+
+def count_documents(ids):
+    is_end = (ids == SEPARATOR_ID).long()
+    return (is_end.cumsum(1) - is_end)[..., None]
+
+
+def count_call(state, hidden):
+    state["count"] = state.get("count", 0) + 1
+    return hidden * (1 + state["count"] * 1e-6)
+
+
+CASES = {
+    "mask": (lambda s, ids: s.update(mask=count_documents(ids)), lambda s, h: h + s["mask"]),
+    "ids": (lambda s, ids: s.update(ids=ids), lambda s, h: h + count_documents(s["ids"])),
+    "mask_in_place": (
+        lambda s, ids: s.setdefault("mask", count_documents(ids)).copy_(count_documents(ids)),
+        lambda s, h: h + s["mask"],
+    ),
+    "optional_mask": (
+        lambda s, ids: s.update(mask=count_documents(ids) if SEPARATOR_ID in ids else 0),
+        lambda s, h: h + s["mask"],
+    ),
+    "list_mask": (
+        lambda s, ids: s.update(mask=count_documents(ids).tolist()),
+        lambda s, h: h + torch.tensor(s["mask"]),
+    ),
+    "jitter": (None, lambda _, h: h * torch.empty_like(h).uniform_(1 - 1e-6, 1 + 1e-6)),
+    "rare_noise": (None, lambda _, h: h * (1 + 1e-6 * (random.random() < 0.05))),
+    "counter": (None, count_call),
+    "late_counter": (None, lambda s, h: (count_call(s, h), h * (1 + (s["count"] > 1000)))[1]),
+    "plain": (None, lambda _, h: h),
+    "unused_draw": (None, lambda _, h: h if torch.rand([]) < 1 else 0 * h),
+    "unused_counter": (None, lambda s, h: (count_call(s, h), h)[1]),
+    "unused_ids": (lambda s, ids: s.update(ids=ids), lambda _, h: h),
+    "constant_mask": (
+        lambda s, ids: s.update(mask=torch.ones_like(ids)[..., None]),
+        lambda s, h: h + s["mask"],
+    ),
+}
+
+
+def build_factory(store_state, use_state):
+    def create_stages(_):
+        def embed_ids(stage, ids):
+            if store_state:
+                store_state(state, ids)
+            return stage.embedding(ids)
+
+        state = {}
+        first_stage = Function(embed_ids, embedding=nn.Embedding(VOCAB_SIZE, WIDTH))
+        second_stage = Function(lambda _, hidden: use_state(state, hidden))
+        return [first_stage, second_stage, nn.Linear(WIDTH, VOCAB_SIZE)]
+
+    return create_stages
+
+
+FACTORIES = type("Factories", (), {name: build_factory(*case) for name, case in CASES.items()})
+
+
+def check_model(name, precision="full", numerics_version=None):
+    run = create_run(precision, family="custom", factory=f"{__name__}:FACTORIES.{name}")
+    run = replace(run, numerics_version=numerics_version or run.numerics_version)
+    assert all(SEPARATOR_ID not in _create_tokens(run, seed) for seed in (0, 1))
+    create_initial_weights(run, get_layout(run))
+
+
+def expect_acceptance(name, reason):
+    mark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+    return pytest.param(name, marks=mark)
+
+
+LIST_MASK = expect_acceptance("list_mask", "the stage keeps no tensor")
+LATE_COUNTER = expect_acceptance("late_counter", "the check makes too few calls")
+
+
+@pytest.mark.parametrize("name", ["mask", "ids", "mask_in_place", "optional_mask", LIST_MASK])
+def test_bypass_that_only_one_token_shows_is_refused(name):
+    with pytest.raises(InputError, match="a later stage reads a tensor that stage 0 keeps"):
+        check_model(name)
+
+
+@pytest.mark.parametrize("name", ["jitter", "rare_noise", "counter", LATE_COUNTER])
+def test_noise_or_a_counter_within_the_tolerances_is_refused(name):
+    with pytest.raises(InputError, match="two passes of one sequence give different logits"):
+        check_model(name)
+
+
+@pytest.mark.parametrize("precision", ["full", "mixed"])
+@pytest.mark.parametrize("name", ["unused_draw", "unused_counter", "unused_ids", "constant_mask"])
+def test_state_without_an_effect_is_accepted(name, precision):
+    check_model(name, precision)
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("plain", 3), ("constant_mask", 4)])
+def test_later_stages_do_not_run_for_the_whole_vocabulary(monkeypatch, name, expected_count):
+    hash_logits, calls = custom_history._hash_logits, []
+    monkeypatch.setattr(
+        custom_history, "_hash_logits", lambda *a: calls.append(None) or hash_logits(*a)
+    )
+    check_model(name)
+    assert len(calls) == expected_count
+
+
+def test_run_of_an_earlier_release_only_warns(caplog):
+    check_model("mask", numerics_version=5)
+    assert "stage 0 keeps" in caplog.text
