@@ -5,8 +5,10 @@
 - **Cause:** the peer read no worker's link, so it dismissed its workers, and their successors could not register. The pilot's own link stayed open,
   so the pilot took that for a failure of its host.
 - **Fix:** a paused peer tells its pilots so once a second, which restarts their failure timeout.
-- **Failed attempt:** a pause that does not count as a link's silence. The pool still dismissed the workers, whose reports it could not read.
-- **Open:** the workers and the members' links are still replaced during the pause, and the peer reports that it lacks workers. Without the pause of the workers' links they
-  stayed idle, but their sums then exceed the budget. `test_paused_peer_still_receives_a_workers_reports` is expected to fail.
-- **Cost:** a message of the pilot's link. Speed is not measured.
-- **Tests:** `test_failure_timeout_begins_when_the_peer_receives_again`, `test_peer_tells_its_pilots_only_of_a_pause`.
+- **Workers and members' links** were still replaced again and again, and the peer reported that it lacked workers. Exempting the pause from a link's silence alone had failed, since the pool
+  still dismissed the workers. Now the pool's clock also stands still, as for a paused process. `status` names the disk, and `/health` fails. With a full ext4 disk for 7 minutes,
+  a lone peer and one of three kept all their worker processes, whose memory did not grow.
+- **Rejected:** reading the workers' links during the pause. Their sums then exceed the budget.
+- **Cost:** a message of the pilot's link. A worker that freezes during the pause is replaced only after it, and no new one can register. Speed is not measured.
+- **Tests:** `test_failure_timeout_begins_when_the_peer_receives_again`, `test_peer_tells_its_pilots_only_of_a_pause`, `test_unread_workers_stay_in_the_pool`,
+  `test_pause_of_receiving_does_not_count_as_silence`. The last two replace `test_paused_peer_still_receives_a_workers_reports`, which expected the rejected design.

@@ -242,6 +242,9 @@ class MemoryBudget:
         result = self._wait_for_disk(partial(self._open_spill_file, name), byte_count)
         return result and (result[0], result[1].mapping)
 
+    def has_overflowed(self) -> bool:
+        return self._has_overflowed
+
     def has_spill_files(self) -> bool:
         return bool(self._spilled or self._write_error)
 
@@ -378,6 +381,11 @@ def has_spill_files() -> bool:
 def is_receiving_paused() -> bool:
     """Return whether links must read no bulk data, since event loops cannot wait for a disk."""
     return bool(_budgets) and _budgets[-1].is_receiving_paused()
+
+
+def was_receiving_paused() -> bool:
+    """Like `is_receiving_paused`, but it does not try the disk, so a clock can call it."""
+    return bool(_budgets) and _budgets[-1].has_overflowed()
 
 
 def check_spill_files() -> None:

@@ -10,7 +10,6 @@ import socket
 import ssl
 import sys
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -203,16 +202,23 @@ async def test_idle_link_survives_and_silent_link_closes():
     assert b.closed[0].close_reason == "nothing received for 0.5 s"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's link has one stream")
+@pytest.mark.parametrize("role", ["worker", "member"])
 @run_on_loop
-async def test_paused_peer_still_receives_a_workers_reports(monkeypatch):
-    worker, peer = create_worker("a"), Node(CREDENTIALS["a"])
-    link = await worker.connect(peer)
-    is_paused = Mock(return_value=True)
-    monkeypatch.setattr("burstmesh.net.streams.is_receiving_paused", is_paused)
-    link.send(Note(1))
-    await wait_until(lambda: peer.messages or is_paused.call_count > 4)
-    assert peer.messages
+async def test_pause_of_receiving_does_not_count_as_silence(monkeypatch, role):
+    sender = create_worker("a") if role == "worker" else Node(CREDENTIALS["b"])
+    peer = Node(CREDENTIALS["a"])
+    link = await sender.connect(peer, int(role == "member"))
+    await wait_until(lambda: peer.opened)
+    for name in ("is_receiving_paused", "was_receiving_paused"):
+        monkeypatch.setattr(f"burstmesh.net.streams.{name}", lambda: True)
+    link.send(Note(1), b"sum")
+    stream = peer.opened[0].streams[int(role == "member")]
+    assert [stream.count_silent_tick() for _ in range(20)] == [1] * 20
+    assert not peer.messages
+    monkeypatch.undo()
+    await wait_until(lambda: peer.messages)
+    assert peer.messages == [(Note(1), b"sum")]
+    assert [stream.count_silent_tick() for _ in range(20)][-1] > 10
 
 
 @run_on_loop

@@ -10,6 +10,7 @@ import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
+from burstmesh.memory import was_receiving_paused
 from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
@@ -184,6 +185,7 @@ class Monitor:
         is_caught_up = node.catch_up.known_step <= node.replica.step
         is_diverged = (state := self._get_state()) == "diverged"
         is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
+        is_impaired = is_impaired or was_receiving_paused()
         evaluated = self._get_evaluated_record()
         lagging = node.leadership.find_lagging_labs(node.get_peers())
         return PeerStatus(
@@ -312,11 +314,14 @@ class Monitor:
         self._work_ledger.sample_workers(peers, now)
         self._core_ledger.sample_usage(peers, time.time())
         has_work = node.consensus.is_member and not node.is_finished
+        has_work = has_work and not was_receiving_paused()  # No worker can register meanwhile.
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
     def _describe_wait(self) -> str:
         if self.divergence:
             return f"a rescue: {self.divergence}"
+        if was_receiving_paused() and not self._node.disk.error:
+            return "the disk: it refuses spill files, so this peer receives no sums"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")
 
     def _get_role(self) -> PeerRole:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
 from burstmesh.errors import ProtocolError
-from burstmesh.memory import RETRY_DELAY_S, is_receiving_paused
+from burstmesh.memory import RETRY_DELAY_S, is_receiving_paused, was_receiving_paused
 from burstmesh.net.bulk_threads import BulkThreads
 from burstmesh.net.connection import RECORD_BYTES, Connection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
@@ -280,7 +280,8 @@ class Stream:
         if reader.byte_count == self._received_bytes:
             # Data below the low-water mark does not make the socket readable.
             reader.call_on_loop(reader.read_frames)
-        if reader.byte_count != self._received_bytes:
+        is_paused = reader.carries_bulk_data and was_receiving_paused()
+        if is_paused or reader.byte_count != self._received_bytes:
             self._received_bytes, self._silent_tick_count = reader.byte_count, 0
         self._silent_tick_count += 1
         return self._silent_tick_count

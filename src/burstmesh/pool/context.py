@@ -9,6 +9,7 @@ from typing import Any
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
+from burstmesh.memory import was_receiving_paused
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import StepId
@@ -93,7 +94,7 @@ class PoolContext:
         self._time = self._read_at = runtime.get_time()
 
     def get_time(self) -> float:
-        """Return a monotonic clock that stands still while the peer itself is paused.
+        """Return a monotonic clock that stands still while the peer or its receiving is paused.
 
         The workers' reports are unread during a pause, so it must not count as their silence. The
         first reading after it detects it, whether a timer or a message causes that reading.
@@ -101,7 +102,8 @@ class PoolContext:
         now = self.runtime.get_time()
         elapsed_s, self._read_at = now - self._read_at, now
         was_paused = elapsed_s > 2 * self.timer_interval_s
-        self._time += self.timer_interval_s if was_paused else elapsed_s
+        if not was_receiving_paused():
+            self._time += self.timer_interval_s if was_paused else elapsed_s
         return self._time
 
     def overlaps_next_step(self, step: int) -> bool:
