@@ -7,6 +7,7 @@ import pytest
 from burstmesh.config.peer import StorageConfig
 from burstmesh.config.run import MUON_RESOLUTION
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from burstmesh.planning.disk_use import _count_permanent_steps
 from tests.support.runs import create_run, run_cli, write_run
 
 MODEL_355M = {"layers": 24, "width": 1024, "heads": 16, "vocab_size": 50257, "context_length": 1024}
@@ -198,6 +199,26 @@ def test_disk_use_is_that_of_a_trained_peer(tmp_path):
         stored_bytes = sum(path.stat().st_size for path in directory.glob(f"data/{pattern}"))
         assert disk[key] == pytest.approx(stored_bytes, rel=0.25)
     assert (disk["checkpoints_bytes"], disk["permanent_bytes"]) == (0, disk["snapshots_bytes"])
+    # Steps 16 and 32 stay permanent. Of the new interval, only 40 is still to come.
+    result = run_cli("plan", directory, "--json", "--gflops=1", "--keep-interval-steps=20")
+    assert json.loads(result.stdout)["disk"]["permanent_bytes"] == 1.5 * disk["snapshots_bytes"]
+
+
+@pytest.mark.parametrize(
+    ("names", "interval_steps", "expected_count"),
+    [
+        ([], 10, 10),
+        (["permanent-checkpoint-4", "permanent-checkpoint-8", "snapshot-12", "keep-12"], 50, 5),
+        (["permanent-checkpoint-4"], None, 1),
+        (["checkpoint-40", "snapshot-88"], 10, 3),
+    ],
+)
+def test_permanent_steps_are_the_stored_ones_and_the_later_multiples(
+    tmp_path, names, interval_steps, expected_count
+):
+    for name in names:
+        (tmp_path / name).touch()
+    assert _count_permanent_steps(interval_steps, 100, tmp_path) == expected_count
 
 
 def test_speed_is_measured_by_default(tmp_path):

@@ -160,10 +160,10 @@ class MachineChecks:
     def _check_disk(self) -> Iterator[Finding]:
         run, layout = load_amended_run(self.directory), self.engine.layout
         gradient_bytes = max(estimate_gradient_bytes(item, layout) for item in run.list_settings())
+        storage, data_path = self.config.storage, self.directory / DATA_DIRECTORY_NAME
         use = predict_disk_use(
-            run, layout, self.config.storage, run.last_step, gradient_bytes, len(self.members)
+            run, layout, storage, run.last_step, gradient_bytes, len(self.members), data_path
         )
-        data_path = self.directory / DATA_DIRECTORY_NAME
         path = data_path if data_path.exists() else self.directory
         if not (os.access(path, os.W_OK) or self._is_running):
             raise InputError(f"this user cannot write to {path}")

@@ -1,11 +1,19 @@
 """The disk space that a peer's directory needs by the last step."""
 
+from pathlib import Path
+
 import msgspec
 
 from burstmesh.config.peer import StorageConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout
-from burstmesh.storage.snapshots import list_chunk_bytes
+from burstmesh.storage.files import DiskDirectory, list_numbered_files
+from burstmesh.storage.snapshots import (
+    COMPLETE_PREFIXES,
+    MARKER_PREFIX,
+    PERMANENT_PREFIX,
+    list_chunk_bytes,
+)
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS
 from burstmesh.storage.thinning import MAX_CHECKPOINT_COUNT
 
@@ -32,6 +40,7 @@ def predict_disk_use(
     step_count: int,
     gradient_bytes: int,
     peer_count: int,
+    data_path: Path | None = None,
 ) -> DiskUse:
     """Return the peak of each part. A lagging peer that delays pruning is not included."""
     interval_steps = storage.snapshot_interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS
@@ -39,9 +48,7 @@ def predict_disk_use(
     state_bytes = sum(list_chunk_bytes(run, layout, has_versions))
     written_count = step_count // interval_steps
     snapshot_count = min(written_count, SNAPSHOT_COUNT)
-    permanent_count = (
-        step_count // storage.keep_interval_steps if storage.keep_interval_steps else 0
-    )
+    permanent_count = _count_permanent_steps(storage.keep_interval_steps, step_count, data_path)
     step_bytes = LOG_BYTES_PER_STEP + METRICS_BYTES_PER_STEP + peer_count * METRICS_BYTES_PER_LAB
     return DiskUse(
         snapshots_bytes=snapshot_count * state_bytes,
@@ -50,3 +57,23 @@ def predict_disk_use(
         permanent_bytes=permanent_count * state_bytes,
         logs_bytes=step_count * step_bytes,
     )
+
+
+def _count_permanent_steps(
+    interval_steps: int | None, last_step: int, data_path: Path | None
+) -> int:
+    """Those of an earlier interval stay, and a multiple that the peer has passed is not stored."""
+
+    def list_steps(*prefixes: str) -> set[int]:
+        if not (data_path and data_path.is_dir()):
+            return set()
+        directory = DiskDirectory(data_path)
+        return {step for prefix in prefixes for step in list_numbered_files(directory, prefix)}
+
+    permanent_steps = list_steps(PERMANENT_PREFIX, MARKER_PREFIX)
+    if not interval_steps:
+        return len(permanent_steps)
+    stored_steps = list_steps(*COMPLETE_PREFIXES)
+    permanent_steps |= {step for step in stored_steps if step % interval_steps == 0}
+    latest_step = min(last_step, max(stored_steps | permanent_steps, default=0))
+    return len(permanent_steps) + last_step // interval_steps - latest_step // interval_steps

@@ -111,6 +111,7 @@ def print_plan(
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
     from burstmesh.planning.roofline import predict_step
+    from burstmesh.storage.reader import DATA_DIRECTORY_NAME
     from burstmesh.worker.amended_plans import plan_step_memory
 
     lists = (workers, peer_mbit, lan_mbit or "", peer_speed, hosts or "")
@@ -185,7 +186,10 @@ def print_plan(
     if keep_interval_steps:
         storage = replace(storage, keep_interval_steps=keep_interval_steps)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
-    disk_use = predict_disk_use(run, engine.layout, storage, run.steps, gradient_bytes, peer_count)
+    data_path = run_path / DATA_DIRECTORY_NAME
+    disk_use = predict_disk_use(
+        run, engine.layout, storage, run.steps, gradient_bytes, peer_count, data_path
+    )
     disk_use = replace(disk_use, spill_bytes=peer_use.get_spill_disk_bytes(budget_bytes))
     simulated_times = []
     if simulate:
