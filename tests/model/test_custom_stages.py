@@ -137,6 +137,26 @@ def create_parameter_hook():
     return [linear]
 
 
+def create_inactive_hook(method_name):
+    linear = nn.Linear(WIDTH, WIDTH)
+    hooks = {"register_hook": lambda gradient: gradient.clamp(-1e6, 1e6)}
+    getattr(linear.bias, method_name)(hooks.get(method_name, lambda parameter: None))
+    return [linear]
+
+
+def create_bounded_scale(**bounds):
+    def apply_scale(stage, hidden):
+        stage.scale.data.clamp_(**bounds)
+        return hidden * stage.scale
+
+    return [Function(apply_scale, scale=nn.Parameter(torch.ones(())))]
+
+
+def apply_hooked_scale(stage, hidden):
+    (scale := stage.scale.clone()).register_hook(lambda gradient: gradient / 2)
+    return hidden * scale
+
+
 def create_hidden_side_channel():
     """At the initial weights, neither the loss nor any gradient depends on `shared`."""
     shared = {}
@@ -218,6 +238,7 @@ BLOCKS = {
     "closure": lambda: create_closure(False),
     "closure_and_buffer": lambda: create_closure(True),
     "sparse": list,
+    "hook_on_a_clone": lambda: [Function(apply_hooked_scale, scale=nn.Parameter(torch.ones(())))],
     "fixed_embedding": lambda: [nn.Linear(WIDTH, WIDTH)],
     "cache_and_statistics": lambda: [Function(apply_cached_scale, scale=None)],
 }
@@ -235,6 +256,10 @@ INVALID_BLOCKS = {
     "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
     "slow_buffer": lambda: [Function(update_buffer, offset=torch.zeros(()))],
     "slow_number": lambda: [Function(update_number, offset=0.0)],
+    "inactive_hook": lambda: create_inactive_hook("register_hook"),
+    "accumulation_hook": lambda: create_inactive_hook("register_post_accumulate_grad_hook"),
+    "upper_bound": lambda: create_bounded_scale(max=100),
+    "lower_bound": lambda: create_bounded_scale(min=0),
     "side_channel": create_side_channel,
     "hidden_side_channel": create_hidden_side_channel,
     "shared_mask": create_shared_mask,
@@ -327,6 +352,10 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("counter", "the loss is .* keep no state"),
         ("slow_buffer", "each call changes a buffer or an attribute of the module 1"),
         ("slow_number", "each call changes a buffer or an attribute of the module 1"),
+        ("inactive_hook", r"1\.bias has a gradient hook"),
+        ("accumulation_hook", r"1\.bias has a gradient hook"),
+        ("upper_bound", r"modifies the parameter 1\.scale"),
+        ("lower_bound", r"modifies the parameter 1\.scale"),
         ("side_channel", "the loss is .* exchange only one"),
         ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),

@@ -3,7 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import torch
@@ -26,6 +26,7 @@ _LOSS_TOLERANCE = 1e-4
 _GRADIENT_TOLERANCES = {"full": 1e-3, "mixed": 2e-2, "int8": 1e-3}
 """Both sides run the same operations, so only strides and the order of sums can differ."""
 _PERTURBATION_GAIN = 0.1
+_EXTREME_VALUE = 128.0
 _SAMPLED_LOGIT_COUNT = 64
 _REQUIREMENTS = (
     "stages must be deterministic, exchange only one real floating-point tensor, keep no state "
@@ -48,6 +49,7 @@ def check_custom_model(
         raise InputError(f"{prefix}: {problem}")
     for parameter in modules.parameters():
         parameter.data = parameter.data.float()
+    hook_problem = _find_gradient_hook(modules)  # One that a call registers works in a worker.
     versions = {name: parameter._version for name, parameter in modules.named_parameters()}
     with _report_errors(f"{prefix}: nn.Sequential(*stages)"):
         expected_loss = _compute_plain_gradient(run, modules, tokens)
@@ -56,10 +58,7 @@ def check_custom_model(
         values = parameter.detach().numpy()
         is_equal = np.array_equal(values, read_tensor(layout, weights, name), equal_nan=True)
         if parameter._version != versions[name] or not is_equal:
-            raise InputError(
-                f"{prefix}: a stage modifies the parameter {name}, as nn.Embedding(max_norm=...) "
-                "does; only the optimizer can change parameters"
-            )
+            raise InputError(f"{prefix}: {_describe_modification(name)}")
     if problem := _find_alias(modules):
         raise InputError(f"{prefix}: {problem}")
     _compare_stages(run, layout, modules, weights, tokens, expected_loss)
@@ -84,6 +83,8 @@ def check_custom_model(
         _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
     if problem := find_history_problem(run, modules, torch.from_numpy(tokens).long()[None, :-1]):
         _refuse_new_run(run, InputError(f"{prefix}: {problem}; {_REQUIREMENTS}"))
+    if problem := hook_problem or _find_parameter_bound(run, modules, tokens):
+        _refuse_new_run(run, InputError(f"{prefix}: {problem}"))
 
 
 def _check_repeated_pass(
@@ -169,6 +170,38 @@ def _find_dtype_problem(modules: nn.Sequential) -> str | None:
                 "and use torch.view_as_complex"
             )
     return None
+
+
+def _find_gradient_hook(modules: nn.Sequential) -> str | None:
+    for name, parameter in modules.named_parameters():
+        if parameter._backward_hooks or parameter._post_accumulate_grad_hooks:
+            return (
+                f"the parameter {name} has a gradient hook, which workers would not call; "
+                "in forward, register it on a clone of the parameter, and use that clone"
+            )
+    return None
+
+
+def _find_parameter_bound(
+    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
+) -> str | None:
+    """Find a write such as `weight.data.clamp_(...)`, which changes no value within its bounds."""
+    for value in (_EXTREME_VALUE, -_EXTREME_VALUE):
+        for parameter in modules.parameters():
+            parameter.detach().fill_(value)
+        with suppress(Exception):  # The value may be outside the model's domain.
+            _compute_plain_loss(run, modules, tokens)
+        for name, parameter in modules.named_parameters():
+            if (parameter.detach() != value).any():
+                return _describe_modification(name)
+    return None
+
+
+def _describe_modification(name: str) -> str:
+    return (
+        f"a stage modifies the parameter {name}, as nn.Embedding(max_norm=...) does; "
+        "only the optimizer can change parameters"
+    )
 
 
 def _find_stateful_module(
