@@ -16,13 +16,13 @@ from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.messages import Heartbeat, LinkReport, RateReport, SpeedReport
 from burstmesh.monitoring.link_meter import get_link_capacities
-from burstmesh.monitoring.metrics_server import serve_metrics
+from burstmesh.monitoring.metrics_server import _StatusCollector, serve_metrics
 from burstmesh.monitoring.monitor import MIN_STALL_S, Monitor
 from burstmesh.monitoring.stall_timeout import StallTimeout
 from burstmesh.monitoring.status import PeerStartingError, fetch_status
-from burstmesh.monitoring.step_metrics import compute_typical_step_s
+from burstmesh.monitoring.step_metrics import compute_typical_step_s, read_step_metrics
 from burstmesh.monitoring.step_recorder import StepRecorder
-from burstmesh.peer.process import run_peer
+from burstmesh.peer.process import POLL_INTERVAL_S, run_peer
 from burstmesh.storage.files import WriteError
 from tests.monitoring.test_monitoring import fetch_url
 from tests.peer.test_approvals import approve_list
@@ -198,6 +198,28 @@ def test_restarted_peer_reports_no_end_that_a_majority_has_not_confirmed(tmp_pat
         assert fetch_status(first.directory).state == "finished"
 
 
+def test_wait_for_an_extension_is_no_step_time(tmp_path):
+    run, settings = create_run(tmp_path, steps=3), MeshSettings(worker_counts=[1])
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        (peer,) = mesh.peers
+        mesh.wait_for_step()
+        wait_until(lambda: peer.get_status().seconds_since_commit > 3 * POLL_INTERVAL_S)
+        approve_list(peer, "[[amendments]]\nfrom_step = 4\nsteps = 5\n")
+        wait_until(lambda: len(read_step_metrics(peer.directory)) == 5)
+    assert [m.step for m in read_step_metrics(peer.directory) if not m.is_timed] == [4]
+
+
+def test_restart_keeps_the_gauges_of_the_last_step(tmp_path):
+    (peer,), results = create_peers(tmp_path, [1]), []
+    for _ in range(2):
+        with run_peers([peer], until_step=2):
+            samples = {m.name: m.samples for m in _StatusCollector(peer.get_status()).collect()}
+        results.append(
+            [samples[f"burstmesh_{name}"] for name in ("gradient_norm", "learning_rate")]
+        )
+    assert all(results[0]) and results[0] == results[1]
+
+
 def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
     """Return the state of a peer with a majority and workers, after steps of `durations_s`.
 
@@ -214,6 +236,7 @@ def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
     monitor, heartbeat, now = MagicMock(divergence=None, _latest_step=None), Mock(), 0
     for name in ("_lacks_voters_or_workers", "_is_first_step_blocked"):
         setattr(monitor, name, partial(getattr(Monitor, name), monitor))
+    monitor._finished_until = -math.inf
     monitor._is_paused.return_value, monitor._stall_timeout = False, StallTimeout(now)
     node = monitor._node
     node.is_finished, node.get_peers.return_value = False, {"a": heartbeat}

@@ -84,6 +84,8 @@ class Monitor:
         """For each member that was ever reachable, a dial that had failed before then."""
         self._blocked_until = 0.0
         """The latest sample at which this peer was recovering, or had no voting majority."""
+        self._finished_until = 0.0
+        """The latest sample at which the run had no step left, or was halted."""
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
         self._work_ledger = WorkLedger(self._committed_at)
@@ -112,6 +114,9 @@ class Monitor:
         self._load_meter.close_step()
         plans, start_time = self._node.steps.get_plans(), now - self._step_duration_s
         pools_end_time = now - (time.time() - self._core_ledger.take_end_time(record.step))
+        is_followed = self._replay_detector.record_commit(
+            record.step, self._node.catch_up.known_step
+        )
         metrics = StepMetrics(
             **msgspec.structs.asdict(summary),
             duration_s=round(self._step_duration_s, 4),
@@ -132,9 +137,7 @@ class Monitor:
                 *self._core_ledger.take_last_pools(),
                 *self._link_delays.close_step(record.step, now, time.time()),
             ],
-            is_timed=self._replay_detector.record_commit(
-                record.step, self._node.catch_up.known_step
-            ),
+            is_timed=is_followed and self._finished_until < start_time,
         )
         self._recorder.write_step(metrics)
         self._stall_timeout.close_step(metrics.is_timed, now)
@@ -164,6 +167,8 @@ class Monitor:
         if self._is_blocked():
             self._blocked_until = time.monotonic()
         is_waiting = self._lacks_voters_or_workers() or self._is_first_step_blocked()
+        if self._node.is_finished:
+            self._finished_until, is_waiting = time.monotonic(), True
         self._stall_timeout.record_sample(is_waiting, time.monotonic())
         self._link_meter.sample_links(links, time.monotonic())
         self._link_delays.add_sample(find_transfer_wait(self._node), time.monotonic())
@@ -197,6 +202,8 @@ class Monitor:
             state=state,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
+            gradient_norm=record.gradient_norm if record else None,
+            learning_rate=record.learning_rate if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,
             held_out_losses=evaluated.held_out_losses if evaluated else {},
             held_out_step=evaluated.step if evaluated else None,
@@ -238,7 +245,8 @@ class Monitor:
         may_be_extended = node.amendments.is_extension_approved or not was_present
         if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
             return "finished"
-        waited_s = time.monotonic() - self._committed_at
+        idle_until = 0.0 if node.is_finished else self._finished_until
+        waited_s = time.monotonic() - max(self._committed_at, idle_until)
         if self._lacks_voters_or_workers():
             timeout_s = MIN_STALL_S
         elif self._is_first_step_blocked():

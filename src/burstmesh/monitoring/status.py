@@ -104,6 +104,8 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: RunState = "training"
     checksum: str | None
     loss: float | None
+    gradient_norm: float | None = None
+    learning_rate: float | None = None
     held_out_loss: float | None
     held_out_losses: dict[str, float] = {}
     held_out_step: int | None = None

@@ -79,7 +79,7 @@ class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     """The parts of the time from the step's weights to its commit, which other steps overlap."""
     worker_count: int
     is_timed: bool = True
-    """False if the peer replayed the step or joined it late, so `duration_s` gives no goodput."""
+    """False if the peer replayed the step or joined it late, or the run had ended before it."""
     labs: dict[str, LabWork] = {}
     last_pools: list[LastPool] = []
     """Those that became known in this step. A late heartbeat adds one of an earlier step."""
