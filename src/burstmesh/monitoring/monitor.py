@@ -1,7 +1,6 @@
 """A running peer's status, and its log lines for commits and stalls."""
 
 import logging
-import math
 import os
 import time
 from collections import deque
@@ -11,6 +10,7 @@ import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
+from burstmesh.memory import was_receiving_paused
 from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait, has_steps_left
@@ -22,13 +22,14 @@ from burstmesh.monitoring.link_meter import LinkMeter, get_link_capacities
 from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.open_steps import list_open_steps
 from burstmesh.monitoring.pace import RECENT_STEP_COUNT, find_pace
+from burstmesh.monitoring.stall_timeout import StallTimeout
 from burstmesh.monitoring.status import ApprovalStatus, MemberStatus, PeerRole, PeerStatus, RunState
 from burstmesh.monitoring.step_metrics import (
+    MIN_STALL_TIMEOUT_S,
     STALL_FACTOR,
     StepMetrics,
     compute_core_shares,
     compute_goodput,
-    compute_stall_timeout_s,
     compute_typical_step_s,
 )
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
@@ -83,6 +84,8 @@ class Monitor:
         """For each member that was ever reachable, a dial that had failed before then."""
         self._blocked_until = 0.0
         """The latest sample at which this peer was recovering, or had no voting majority."""
+        self._finished_until = 0.0
+        """The latest sample at which the run had no step left, or was halted."""
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
         self._work_ledger = WorkLedger(self._committed_at)
@@ -91,12 +94,12 @@ class Monitor:
         self._load_meter = load_meter
         self._link_delays = LinkDelays(self._committed_at)
         self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
-        self._step_duration_s = self._previous_duration_s = 0.0
+        self._step_duration_s = 0.0
+        self._stall_timeout = StallTimeout(self._committed_at)
         self._logged_wait = ""
 
     def handle_commit(self, record: StepRecord) -> None:
         now = time.monotonic()
-        self._previous_duration_s = self._step_duration_s
         self._step_duration_s, self._committed_at = now - self._committed_at, now
         if self._is_evaluation_step(record.step):
             self._evaluated_record = record
@@ -111,6 +114,9 @@ class Monitor:
         self._load_meter.close_step()
         plans, start_time = self._node.steps.get_plans(), now - self._step_duration_s
         pools_end_time = now - (time.time() - self._core_ledger.take_end_time(record.step))
+        is_followed = self._replay_detector.record_commit(
+            record.step, self._node.catch_up.known_step
+        )
         metrics = StepMetrics(
             **msgspec.structs.asdict(summary),
             duration_s=round(self._step_duration_s, 4),
@@ -131,11 +137,10 @@ class Monitor:
                 *self._core_ledger.take_last_pools(),
                 *self._link_delays.close_step(record.step, now, time.time()),
             ],
-            is_timed=self._replay_detector.record_commit(
-                record.step, self._node.catch_up.known_step
-            ),
+            is_timed=is_followed and self._finished_until < start_time,
         )
         self._recorder.write_step(metrics)
+        self._stall_timeout.close_step(metrics.is_timed, now)
         self._latest_step, speed = metrics, ""
         if metrics.is_timed:
             self._recent_steps.append(metrics)
@@ -161,6 +166,10 @@ class Monitor:
             self._outdated_dials[name] = dial if dial and dial.close_reason else None
         if self._is_blocked():
             self._blocked_until = time.monotonic()
+        is_waiting = self._lacks_voters_or_workers() or self._is_first_step_blocked()
+        if self._node.is_finished:
+            self._finished_until, is_waiting = time.monotonic(), True
+        self._stall_timeout.record_sample(is_waiting, time.monotonic())
         self._link_meter.sample_links(links, time.monotonic())
         self._link_delays.add_sample(find_transfer_wait(self._node), time.monotonic())
         waited_s = time.monotonic() - self._committed_at
@@ -181,6 +190,7 @@ class Monitor:
         is_caught_up = node.catch_up.known_step <= node.replica.step
         is_diverged = (state := self._get_state()) == "diverged"
         is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
+        is_impaired = is_impaired or was_receiving_paused()
         evaluated = self._get_evaluated_record()
         lagging = node.leadership.find_lagging_labs(node.get_peers())
         return PeerStatus(
@@ -192,6 +202,8 @@ class Monitor:
             state=state,
             checksum=record.checksum.hex() if record else None,
             loss=record.loss if record else None,
+            gradient_norm=record.gradient_norm if record else None,
+            learning_rate=record.learning_rate if record else None,
             held_out_loss=evaluated.held_out_loss if evaluated else None,
             held_out_losses=evaluated.held_out_losses if evaluated else {},
             held_out_step=evaluated.step if evaluated else None,
@@ -233,18 +245,27 @@ class Monitor:
         may_be_extended = node.amendments.is_extension_approved or not was_present
         if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
             return "finished"
-        waited_s = time.monotonic() - self._committed_at
-        has_workers = any(peer.pool.capacity.worker_count for peer in node.get_peers().values())
-        if self._is_blocked() or not has_workers:
-            return "stalled" if waited_s > MIN_STALL_S else "training"
-        # One long step may have been a stall, but two show that steps have become longer.
-        latest_s = min(self._step_duration_s, self._previous_duration_s or math.inf)
-        if not (step_s := max(self._compute_typical_step_s() or 0.0, latest_s)):
-            has_error = node.disk.error or node.contribution.corpus_error
-            is_disputed = node.doubts.cross_check.list_disputed_kinds()
-            if not (has_error or is_disputed or node.amendments.is_fork_undecided):
-                return "training"  # The first step can take any time.
-        return "stalled" if waited_s > compute_stall_timeout_s(step_s) else "training"
+        idle_until = 0.0 if node.is_finished else self._finished_until
+        waited_s = time.monotonic() - max(self._committed_at, idle_until)
+        if self._lacks_voters_or_workers():
+            timeout_s = MIN_STALL_S
+        elif self._is_first_step_blocked():
+            timeout_s = MIN_STALL_TIMEOUT_S
+        else:
+            timeout_s = self._stall_timeout.compute_timeout_s()
+        return "stalled" if waited_s > timeout_s else "training"
+
+    def _lacks_voters_or_workers(self) -> bool:
+        peers = self._node.get_peers().values()
+        return self._is_blocked() or not any(peer.pool.capacity.worker_count for peer in peers)
+
+    def _is_first_step_blocked(self) -> bool:
+        """Return whether this process's first step has a cause that needs an operator."""
+        node = self._node
+        has_error = node.disk.error or node.contribution.corpus_error
+        is_disputed = node.doubts.cross_check.list_disputed_kinds()
+        has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
+        return bool(has_cause) and self._latest_step is None
 
     def _compute_typical_step_s(self) -> float | None:
         return compute_typical_step_s([step.duration_s for step in self._recent_steps])
@@ -301,11 +322,14 @@ class Monitor:
         self._work_ledger.sample_workers(peers, now)
         self._core_ledger.sample_usage(peers, time.time())
         has_work = node.consensus.is_member and not node.is_finished
+        has_work = has_work and not was_receiving_paused()  # No worker can register meanwhile.
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 
     def _describe_wait(self) -> str:
         if self.divergence:
             return f"a rescue: {self.divergence}"
+        if was_receiving_paused() and not self._node.disk.error:
+            return "the disk: it refuses spill files, so this peer receives no sums"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")
 
     def _get_role(self) -> PeerRole:
