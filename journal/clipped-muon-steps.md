@@ -30,7 +30,7 @@ The floor of 1/32 bounds the noise of step 2 if step 1's gradient is abnormally 
 
 Only the choices in bold were built. A run that never clips keeps its checksums.
 With every step clipped, six steps of a small GPT-2 moved its first attention matrix by a tenth of the update away from PyTorch's.
-So numerics version 6 [keeps the estimate only with the delay](bugs/muon-estimates-clipping-factor.md).
+So numerics version 6 [has the exact factor](bugs/muon-estimates-clipping-factor.md).
 
 ## Loss and bits
 

@@ -5,7 +5,7 @@
   43% away from `torch.optim.Muon`'s, instead of 4.6%. The momentum was right.
 - **Cause:** a direction takes a `clip_factor` below 1 to mean that the previous step was clipped. In numerics version 6 a drop of the norm raises that
   factor above 1, from where it fell by only 5% a step. So the directions weighted an almost unclipped gradient against a clipped momentum.
-- **Fix:** a clipped step of Muon stores a raised factor with a negative sign. Only the first clipped step lacks the estimate, as after any unclipped step.
+- **Fix:** a clipped step of Muon stores a raised factor with a negative sign. Version 6 has since [dropped the estimate](muon-estimates-clipping-factor.md), so that sign only keeps a peer from computing directions twice.
 - **Failed attempt:** a clipped step ended the raised factor. Another tester (a model) alternated clipped and small gradients, so that each small one
   was [a first step of a drop](larger-batch-inflates-gradient-norm.md) again. At resolution 16, 9 of 15 logged a norm 1.7 to 2.5 times too high.
 - **No bug elsewhere:** AdamW, and Muon without the delay, only get finer quanta. After a gradient of 1e-7 of the usual norm, the factor stayed

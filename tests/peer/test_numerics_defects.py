@@ -21,6 +21,7 @@ REMEDY = "run `burstmesh export`, and start a new run with that export as model.
         (5, {"optimizer": MUON | {"ns_steps": 6}}, "ns_steps = 6"),
         (5, {"optimizer": MUON | {"gradient_resolution": 16}}, "gradient_resolution = 16"),
         (5, {"optimizer": MUON | {"gradient_delay": 0}}, "clipping factor"),
+        (5, {"optimizer": MUON}, "clipping factor"),
         (5, NEW_LENGTH, "false targets"),
         (4, {"amendments": [{"from_step": 2, "batch": {"sequences": 999}}]}, "larger batch"),
         (3, {}, "gradient spike"),
@@ -39,7 +40,7 @@ def test_defect_is_named_only_in_its_version(tmp_path, caplog, version, settings
     "settings",
     [
         {},
-        {"optimizer": MUON},
+        {"optimizer": MUON | {"name": "adamw"}},
         {"optimizer": {"eps": 1e-3}},
         NEW_LENGTH | {"data": {"document_masking": True, "separator_token_id": 0}},
     ],

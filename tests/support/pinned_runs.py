@@ -67,7 +67,7 @@ CHECKSUMS = {
         "7b26aff93d4b0362d0ff76b65e3ab9c299e38bd94b11b1f70742231c3b2fce79"
     ),
     ("llama-pipelined", "int8", 6): (
-        "bcb37369c6c0044005f8b8637ee20459fbd7dbdea93b986c31339fad4742da1b"
+        "a8e2ac5e42e109566284d404d6ed3d38bdb8802e2f302a35f6b04ef4fc4c8aec"
     ),
 }
 _RUN = """

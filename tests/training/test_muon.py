@@ -147,15 +147,24 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
 
 
 @pytest.mark.parametrize(
-    ("change", "delay", "repeated_count"),
-    [(None, 0, 0), ("clipped", 1, 0), ("clipped", 0, 14), ("chunk", 0, 1)],
+    ("change", "delay", "numerics_version", "repeated_count"),
+    [
+        (None, 0, 6, 0),
+        (None, 1, 6, 0),
+        ("clipped", 1, 5, 0),
+        ("clipped", 1, 6, 14),
+        ("clipped", 0, 6, 14),
+        ("chunk", 0, 6, 1),
+    ],
 )
 def test_peer_repeats_only_the_early_directions_whose_inputs_change(
-    tmp_path, monkeypatch, change, delay, repeated_count
+    tmp_path, monkeypatch, change, delay, numerics_version, repeated_count
 ):
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
     optimizer = {"name": "muon", "gradient_delay": delay, "gradient_resolution": 16}
-    run = create_run(tmp_path, model=ODD_LLAMA, optimizer=optimizer)
+    run = create_run(
+        tmp_path, model=ODD_LLAMA, optimizer=optimizer, numerics_version=numerics_version
+    )
     layout, random, calls = get_layout(run), np.random.default_rng(0), []
     early = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
     state, expected, final = (

@@ -45,7 +45,8 @@ def apply_gradient(state, gradient):
 
 
 @pytest.mark.parametrize(
-    ("numerics_version", "delay", "is_estimated"), [(5, 0, True), (6, 1, True), (6, 0, False)]
+    ("numerics_version", "delay", "is_estimated"),
+    [(5, 0, True), (5, 1, True), (6, 1, False), (6, 0, False)],
 )
 def test_direction_has_its_clipping_factor_and_momentum_the_exact_one(
     numerics_version, delay, is_estimated
@@ -83,19 +84,13 @@ NOISY_DROP = pytest.mark.xfail(
     ("small_norm", "delay"), [(1e-3, 0), (1e-3, 1), pytest.param(0.1, 0, marks=NOISY_DROP)]
 )
 def test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch(small_norm, delay):
-    """With the delay, the first clipped step after any unclipped one has no estimate."""
     norms = [20] * 30 + [small_norm] + [20] * 10
     errors, clip_factors = zip(*compare_directions(norms, delay), strict=True)
     assert [factor > 1 for factor in clip_factors] == [norm == small_norm for norm in norms]
-    assert max(errors[31 + delay :]) < 0.06
+    assert max(errors[31:]) < 0.06
 
 
-ESTIMATED_FACTOR = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the estimate needs a clipped previous step"
-)
-
-
-@pytest.mark.parametrize("delay", [0, pytest.param(1, marks=ESTIMATED_FACTOR)])
+@pytest.mark.parametrize("delay", [0, 1])
 def test_clipped_steps_between_unclipped_ones_equal_those_of_pytorch(delay):
     errors, _ = zip(*compare_directions([20, 0.9] * 15, delay), strict=True)
     assert max(errors[20::2]) < 0.1

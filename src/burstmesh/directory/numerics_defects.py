@@ -40,8 +40,7 @@ def _list_defects(run: RunConfig) -> Iterator[str]:
                 f"optimizer.gradient_resolution = {optimizer.gradient_resolution} leaves rounding "
                 f"noise in Muon's update (an amendment to {resolution} removes it)"
             )
-        if not optimizer.gradient_delay:
-            yield "Muon only estimates the clipping factor of a step's direction"
+        yield "Muon only estimates the clipping factor of a step's direction"
     if len({s.model.context_length for s in all_settings}) > 1 and not run.data.document_masking:
         yield "a change of model.context_length gives false targets where sequences are joined"
     if run.precision != "full":

@@ -26,8 +26,7 @@ _ADAMW_RMS = 0.2
 
 def _estimates_clipping(state: TrainingState) -> bool:
     """Return whether the next step's directions substitute an estimate for `gradient_scale`."""
-    settings = state.run.get_settings(state.step + 1)
-    return settings.numerics_version < 6 or bool(settings.optimizer.gradient_delay)
+    return state.run.numerics_version < 6
 
 
 class Direction:
