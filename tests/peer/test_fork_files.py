@@ -1,8 +1,12 @@
 """The approvals and locations that `fork` writes for a lab."""
 
+from pathlib import Path
+
 from burstmesh.config.amendments import get_stream_locations
+from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
+from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.directory.approval_files import load_amendment_approval
 from tests.peer.test_approvals import approve_list, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
@@ -46,6 +50,22 @@ def test_fork_does_not_take_the_files_of_a_table_that_lost(tmp_path):
     assert len(list_checksums(first.directory)) == 3
     amendments = load_run_config(fork_peer(first, 3).directory / "run.toml").amendments
     assert get_stream_locations(amendments) == {"code": (str(paths[1]),)}
+
+
+def test_fork_writes_no_path_below_the_private_corpus_into_its_run_config(tmp_path):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    root = Path(find_corpus_root(load_run_config(peer.directory / "run.toml")))
+    generate_tokens(2000, 101, 5).astype("uint16").tofile(shared_path := root / "code.bin")
+    approve_list(peer, SOURCE_TABLE.format(shared_path))
+    with run_peers([peer], until_step=1):
+        pass
+    path = peer.directory / "peer.toml"
+    path.write_text(f'corpus = "/private"\n{path.read_text()}')
+    assert read_stream_locations(peer.directory) == {"code": ("/private/code.bin",)}
+    directory = fork_peer(peer, 1).directory
+    amendments = load_run_config(directory / "run.toml").amendments
+    assert get_stream_locations(amendments) == {"code": (str(shared_path),)}
+    assert read_stream_locations(directory) == {"code": ("/private/code.bin",)}
 
 
 def test_fork_keeps_the_program_of_a_relative_launch_command(tmp_path):

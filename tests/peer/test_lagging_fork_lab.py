@@ -72,9 +72,11 @@ def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_p
 def test_fork_keeps_the_copies_of_other_labs_exclusions(histories, members, tmp_path):
     parent, key = histories["grown"][1], get_approver_id(members[0])
     copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))
-    save_ledger(parent.directory, ApprovalSet(hosts={key: copy, "gone/00000000": copy}))
+    kept = {key: copy, f"{members[0].name}/00000000": copy}  # The latter is an earlier key.
+    dropped = {"gone/00000000": copy, f"{key}/revocations": copy}
+    save_ledger(parent.directory, ApprovalSet(hosts=kept | dropped))
     holder = fork_peer(parent, tmp_path / "new/b", members)
-    assert load_ledger(holder.directory).hosts == {key: copy}
+    assert load_ledger(holder.directory).hosts == kept
 
 
 def test_init_with_a_members_key_revokes_its_earlier_credentials(histories, members, tmp_path):

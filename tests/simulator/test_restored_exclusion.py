@@ -5,7 +5,7 @@ import pytest
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
-from burstmesh.pool.evidence import HostEvidence
+from burstmesh.pool.evidence import Exclusion, HostEvidence
 from tests.simulator.test_retraction import FaultyLab
 
 
@@ -51,3 +51,15 @@ def test_lone_member_merges_the_copy_in_its_own_ledger():
     peer.start()
     lab.simulation.require_step("after the restart", 8, lambda: [peer])
     assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]
+
+
+@pytest.mark.parametrize("is_same_name", [False, True])
+def test_lab_with_a_new_key_gets_the_exclusions_of_its_earlier_key(is_same_name):
+    lab = FaultyLab(3, is_leader=False, is_healthy=True)
+    peer, host = lab.peer, lab.worker.host
+    evidence = HostEvidence(exclusions=(Exclusion(host, "failed", frozenset([(host.name, "")])),))
+    copy = EvidenceCopy(sequence=2**62, content=msgspec.json.encode(evidence))
+    key = f"{peer.name if is_same_name else peer.name + '0'}/00000000"
+    lab.others[0].add_approvals(ApprovalSet(hosts={key: copy, f"{key}/revocations": copy}))
+    lab.simulation.require_step("with the copy", 8, lambda: [peer, *lab.others])
+    assert peer.host_evidence.exclusions == (evidence.exclusions if is_same_name else ())

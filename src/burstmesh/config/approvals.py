@@ -227,6 +227,11 @@ def get_approver_id(member: Member) -> str:
     return f"{member.name}/{blake3(certificate.encode()).hexdigest(4)}"
 
 
+def is_approver_id(key: str, name: str) -> bool:
+    """Return whether `key` is the id of any present or earlier key of member `name`."""
+    return key.rpartition("/")[0] == name
+
+
 def get_amendments_digest(amendments: Amendments) -> str:
     """Return the name by which operators refer to a list."""
     return hash_amendments(amendments).hex()[:8] or "none"

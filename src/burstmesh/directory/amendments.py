@@ -13,6 +13,7 @@ from burstmesh.config.amendments import (
     AddedStream,
     check_list_size,
     find_past_change,
+    get_stream_locations,
     hash_amendments,
     is_equivalent,
     list_added_streams,
@@ -46,7 +47,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.reader import find_data, merge_lone_vote, open_log_view
+from burstmesh.storage.reader import find_data, find_log_truncation, merge_lone_vote, open_log_view
 from burstmesh.storage.votes import VoteFile
 
 logger = logging.getLogger(__name__)
@@ -94,6 +95,19 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
     if amendments != log.read_amendments():
         changes[log.head.step + 1] = amendments
     return AmendmentHistory(log.last_reported_step, amendments, changes, fork_step)
+
+
+def check_latest_amendments(peer_directory: Path) -> None:
+    """Raise InputError if the log has lost its last steps, which may have changed the list."""
+    if found := find_data(peer_directory):
+        log = RecordLog(view := open_log_view(peer_directory), found[1].fingerprint)
+        merge_lone_vote(view, log)
+        # A later snapshot may be left over beside a restored backup, so none counts.
+        if defect := find_log_truncation(peer_directory, view, log, lambda step: True):
+            raise InputError(
+                f"{peer_directory}: {defect}; later steps may have changed the amendments, so run "
+                "its peer until it has caught up"
+            )
 
 
 def read_ending_list(path: Path, history: AmendmentHistory) -> Amendments | None:
@@ -214,6 +228,14 @@ def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     return locations
 
 
+def read_shared_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
+    """Like `read_stream_locations`, but with no path from peer.toml, which stays private."""
+    private_names = load_peer_config(peer_directory).data.sources or {}
+    names = read_stream_locations(peer_directory).keys() - private_names.keys()
+    tables = get_stream_locations(load_run_config(peer_directory / "run.toml").amendments)
+    return {name: files for name, files in tables.items() if name in names}
+
+
 def _has_other_tokens(streams: AddedStreams, table: AddedStream, known: list[AddedStream]) -> bool:
     """`table` is hashed only if this lab also has files at the location of one of `known`."""
     with contextlib.suppress(InputError):
@@ -264,6 +286,7 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
     run = load_run_source(source, resumed_run)
     if not source.is_dir():
         return run
+    check_latest_amendments(source)
     history, approval = read_amendment_history(source), load_amendment_approval(source)
     if not (history.step or approval):  # A joining lab knows only its run.toml.
         return run

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from burstmesh.config.amendments import format_amendments, relocate_streams
 from burstmesh.config.peer import is_peer_directory
 from burstmesh.config.run import Amendment, Amendments, OptimizerChange, RunConfig
-from burstmesh.directory.amendments import read_committed_amendments, read_stream_locations
+from burstmesh.directory.amendments import read_committed_amendments, read_shared_locations
 from burstmesh.storage.reader import StepSummary, StoredRun, read_steps
 
 ADVICE_HEADING = "To go on:"
@@ -77,7 +77,7 @@ def format_fork_advice(
     last_step = stored.step
     if amendments is None:
         committed = read_committed_amendments(path).amendments
-        amendments = relocate_streams(committed, read_stream_locations(path))
+        amendments = relocate_streams(committed, read_shared_locations(path))
     run = replace(stored.identity.run, amendments=amendments)
     # The losses of different mixtures or context lengths are not comparable.
     change_steps = (a.from_step for a in amendments if a.data or a.model)

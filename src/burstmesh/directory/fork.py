@@ -20,7 +20,7 @@ from burstmesh.config.amendments import (
     relocate_streams,
     select_effective,
 )
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, get_approver_id
+from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, is_approver_id
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.locations import is_url, resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -55,7 +55,7 @@ from burstmesh.directory.amendments import (
     read_amendment_history,
     read_ending_list,
     read_reported_amendments,
-    read_stream_locations,
+    read_shared_locations,
 )
 from burstmesh.directory.approval_files import load_ledger, save_approval, save_ledger
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
@@ -462,9 +462,7 @@ def _write_peer_files(
         config = replace(config, listen=_select_listen_address(source, config, own_member.address))
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
-    locations = read_stream_locations(source)
-    for name in config.data.sources or ():  # These stay private, in peer.toml.
-        del locations[name]
+    locations = read_shared_locations(source)
     ending_list = read_ending_list(stored.path, read_amendment_history(stored.path))
     approved = read_reported_amendments(log) if ending_list is None else ending_list
     amendments = relocate_streams(approved, locations)
@@ -490,8 +488,9 @@ def _write_peer_files(
         replace_file(directory / file_name, text.encode())
     save_creation_id(directory)
     # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
-    copies, keys = load_ledger(source).hosts, map(get_approver_id, members.pinned)
-    save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys if key in copies}))
+    copies = load_ledger(source).hosts
+    keys = [key for key in copies if any(is_approver_id(key, m.name) for m in members.pinned)]
+    save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
     if not record and members.fork_point.founding_step == members.fork_point.step:
         return  # Such labs can be the fork's majority, and their list may lack an amendment.
     base = record or log.head

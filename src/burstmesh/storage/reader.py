@@ -129,7 +129,7 @@ def find_log_defect(
         return f"the file {LOG_FILE_NAME} is corrupt after step {step}{remedy}"
     if has_corrupt_frame(view, COPY_NAME):
         return f"the file {COPY_NAME} is corrupt; the peer's next start writes it again"
-    return _find_log_truncation(path, view, log, is_foreign_snapshot)
+    return find_log_truncation(path, view, log, is_foreign_snapshot)
 
 
 def _is_lone_member(view: DirectoryView, log: RecordLog) -> bool:
@@ -154,7 +154,7 @@ def find_discarded_steps(log: RecordLog) -> str | None:
     )
 
 
-def _find_log_truncation(
+def find_log_truncation(
     path: Path, view: Directory, log: RecordLog, is_foreign_snapshot: Callable[[int], bool]
 ) -> str | None:
     if log.has_corrupt_tail() and log.appended_step == log.head.step:
@@ -226,7 +226,7 @@ class StoredRun:
         kept_text = f"the kept steps are {', '.join(map(str, kept_steps))}"
         if step is None:
             log, is_foreign_snapshot = self.store.log, self.store.is_foreign_snapshot
-            truncation = _find_log_truncation(self.path, self.view, log, is_foreign_snapshot)
+            truncation = find_log_truncation(self.path, self.view, log, is_foreign_snapshot)
             if defect := find_discarded_steps(log) or truncation:
                 raise InputError(f"{self.path}: {defect}; {kept_text}")
             last_step, step = self.step, self.held_step

@@ -289,7 +289,11 @@ def _subtract(amendments: Amendments, others: Amendments) -> Amendments:
 
 
 def _print_amendments(peer_directory: Path) -> None:
-    from burstmesh.directory.amendments import read_amendment_history, read_ending_list
+    from burstmesh.directory.amendments import (
+        check_latest_amendments,
+        read_amendment_history,
+        read_ending_list,
+    )
     from burstmesh.directory.approval_files import load_amendment_approval
 
     history = read_amendment_history(peer_directory)
@@ -309,3 +313,4 @@ def _print_amendments(peer_directory: Path) -> None:
         )
         if is_outstanding or not has_committed:
             print(f"# This lab's approval of another list {outcome}.")
+    check_latest_amendments(peer_directory)

@@ -39,7 +39,7 @@ class ApprovalLedger:
     ) -> None:
         self.approvals = ApprovalSet()
         self.sequences = self.saved_sequences = self.approvals.sequences
-        self.on_heartbeat: Callable[[], None] = lambda: None
+        self.on_heartbeat: Callable[[Heartbeat], None] = lambda heartbeat: None
         self.on_tick: Callable[[], None] = lambda: None
         self.get_time = runtime.get_time
         self._membership = membership
@@ -79,7 +79,7 @@ class ApprovalLedger:
             self._disk.submit(partial(self._save, self.approvals), finish_save)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        self.on_heartbeat()
+        self.on_heartbeat(heartbeat)
         known, now = heartbeat.approvals.sequences, self.get_time()
         is_due = now - self._sent_at.get(sender, -math.inf) > RESEND_INTERVAL_S
         if is_due and not known.includes(self.sequences):
