@@ -8,7 +8,7 @@ import pytest
 
 from burstmesh.config.run import DataSource
 from burstmesh.data.corpus import open_corpus
-from burstmesh.data.mixture import Mixture
+from burstmesh.data.mixture import Mixture, get_data_position
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.errors import InputError, UnavailableError
 from tests.support.runs import create_run
@@ -125,6 +125,46 @@ def test_no_sequence_is_repeated_or_skipped_across_amendments(tmp_path):
         assert indices == [get_sequence_index(seed, i, SEQUENCE_COUNT) for i in range(len(indices))]
     assert Counter(name for step in range(1, 7) for name, _ in steps[step]) == {"a": 21, "b": 9}
     assert Counter(name for name, _ in steps[25]) == {"a": 2, "b": 2, "c": 2}
+
+
+def create_amended_run(tmp_path, weights, batch_size, **overrides):
+    """Row i of `weights` is the mixture of step i + 1."""
+    mixtures = [[{"name": str(i), "weight": w} for i, w in enumerate(row)] for row in weights]
+    data = {"files": None, "sources": [s | {"files": [f"{s['name']}.npy"]} for s in mixtures[0]]}
+    amendments = [
+        {"from_step": step, "data": {"sources": sources}}
+        for step, sources in enumerate(mixtures[1:], 2)
+    ]
+    settings = {"steps": len(weights), "batch": {"sequences": batch_size}} | overrides
+    return create_run(tmp_path, data=data, amendments=amendments, **settings)
+
+
+RAMP = [[900 - 10 * step, 97 + 10 * step, 3] for step in range(20)]
+
+
+@pytest.mark.parametrize(
+    ("weights", "batch_size"),
+    [
+        (RAMP, 128),
+        (RAMP, 180),
+        ([[100, step % 2] for step in range(60)], 40),
+        (np.random.default_rng(0).lognormal(0, 2, (40, 12)).tolist(), 7),
+    ],
+    ids=["share below a half", "share above a half", "pauses", "random"],
+)
+def test_sources_keep_their_shares_across_amendments(tmp_path, weights, batch_size):
+    run, counts = create_amended_run(tmp_path, weights, batch_size), np.zeros(len(weights[0]), int)
+    shares = np.cumsum(weights / np.sum(weights, 1, keepdims=True) * batch_size, 0)
+    for step, share in enumerate(shares, 1):
+        for name, index in map(get_data_position(run, step).locate_shard, range(batch_size)):
+            assert index == counts[int(name)] and weights[step - 1][int(name)]
+            counts[int(name)] += 1
+        assert np.abs(counts - share).max() < 2
+
+
+def test_numerics_version_5_discards_the_remainders_at_an_amendment(tmp_path):
+    run = create_amended_run(tmp_path, RAMP, 128, numerics_version=5)
+    assert get_data_position(run, 21).count_sequences()["2"] == 0
 
 
 def test_skipped_batches_advance_the_position(tmp_path):

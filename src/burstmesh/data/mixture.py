@@ -2,7 +2,8 @@
 
 The sources are the leaves of a Huffman tree of their weights. Each node divides its draws between
 its two children as evenly as possible, so every group of small sources is spread evenly too. The
-arithmetic is exact, and any draw is found without the earlier ones.
+arithmetic is exact, and any draw is found without the earlier ones. From numerics version 6, a
+mixture also makes up for the rounding of the earlier mixtures.
 """
 
 import heapq
@@ -17,12 +18,16 @@ from typing import NamedTuple, Self
 from burstmesh.config.run import DataSource, NumericsVersion, RunConfig
 from burstmesh.data.length_changes import LengthPhase
 
+_REMAINDER_SCALE = 2**32
+
 
 class Mixture(NamedTuple):
     names: tuple[str, ...]
     weights: tuple[int, ...]
     """Positive, and without a common divisor."""
     numerics_version: NumericsVersion
+    remainders: tuple[int, ...] = ()
+    """Each source's share of the earlier draws minus its count, times `_REMAINDER_SCALE`."""
 
     @classmethod
     def from_sources(cls, sources: Sequence[DataSource], numerics_version: NumericsVersion) -> Self:
@@ -37,6 +42,14 @@ class Mixture(NamedTuple):
         """Return how many of the first `draw_count` draws each source has."""
         return self._advance_to(draw_count)[0]
 
+    def compute_rounding_errors(self, draw_count: int) -> dict[str, int]:
+        """Return what the first `draw_count` draws add to each source's remainder."""
+        total, counts = sum(self.weights), self.count_draws(draw_count)
+        return {
+            name: (weight * draw_count - count * total) * _REMAINDER_SCALE // total
+            for name, weight, count in zip(self.names, self.weights, counts, strict=True)
+        }
+
     def locate_draw(self, draw_index: int) -> tuple[str, int]:
         """Return the source of a draw, and the number of that source's earlier draws."""
         if len(self.names) == 1:
@@ -46,8 +59,9 @@ class Mixture(NamedTuple):
 
     def _advance_to(self, draw_count: int) -> tuple[list[int], int]:
         """Return the counts after `draw_count` draws, and the index of the next draw's source."""
-        draw = _draw_by_due_time if self.numerics_version == 2 else _draw_from_tree
-        return draw(self.weights, draw_count)
+        if self.numerics_version == 2:
+            return _draw_by_due_time(self.weights, draw_count)
+        return _draw_from_tree(_build_tree(self.weights, self.remainders), draw_count)
 
 
 class _InnerNode(NamedTuple):
@@ -58,34 +72,41 @@ class _InnerNode(NamedTuple):
     heavy_index: int
     light_weight: int
     total_weight: int
+    light_offset: int
+    """What the remainders add to the lighter child's share, times 2 * `total_weight`."""
 
 
 @lru_cache(maxsize=16)
-def _build_tree(weights: tuple[int, ...]) -> list[_InnerNode]:
+def _build_tree(weights: tuple[int, ...], remainders: tuple[int, ...]) -> list[_InnerNode]:
     """Return the inner nodes, each before its children. Lower indices win ties."""
     queue = sorted((weight, index) for index, weight in enumerate(weights))
-    nodes = []
+    nodes, sums = [], list(remainders) or [0] * len(weights)
     for index in range(len(weights), 2 * len(weights) - 1):
         light_weight, light_index = heapq.heappop(queue)
         heavy_weight, heavy_index = heapq.heappop(queue)
         total_weight = light_weight + heavy_weight
-        nodes.append(_InnerNode(index, light_index, heavy_index, light_weight, total_weight))
+        sums.append(sums[light_index] + sums[heavy_index])
+        excess = sums[light_index] * total_weight - sums[index] * light_weight
+        offset = 2 * excess // _REMAINDER_SCALE
+        nodes.append(
+            _InnerNode(index, light_index, heavy_index, light_weight, total_weight, offset)
+        )
         heapq.heappush(queue, (total_weight, index))
     return nodes[::-1]
 
 
-def _draw_from_tree(weights: tuple[int, ...], draw_count: int) -> tuple[list[int], int]:
-    """Of a node's first n draws, its lighter child has its share of n, rounded half up."""
-    next_index = 2 * len(weights) - 2
+def _draw_from_tree(nodes: list[_InnerNode], draw_count: int) -> tuple[list[int], int]:
+    """Of a node's first n draws, its lighter child has its share, rounded half up, from 0 to n."""
+    next_index = 2 * len(nodes)
     counts = [0] * next_index + [draw_count]
-    for index, light_index, heavy_index, light_weight, total_weight in _build_tree(weights):
-        share = 2 * light_weight * counts[index] + total_weight
-        counts[light_index], remainder = divmod(share, 2 * total_weight)
+    for index, light_index, heavy_index, light_weight, total_weight, offset in nodes:
+        share = 2 * light_weight * counts[index] + total_weight + offset
+        counts[light_index] = min(max(share // (2 * total_weight), 0), counts[index])
         counts[heavy_index] = counts[index] - counts[light_index]
         if index == next_index:
-            is_light_next = remainder + 2 * light_weight >= 2 * total_weight
+            is_light_next = (share + 2 * light_weight) // (2 * total_weight) > counts[light_index]
             next_index = light_index if is_light_next else heavy_index
-    return counts[: len(weights)], next_index
+    return counts[: len(nodes) + 1], next_index
 
 
 def _draw_by_due_time(weights: tuple[int, ...], draw_count: int) -> tuple[list[int], int]:
@@ -136,6 +157,7 @@ def get_data_position(run: RunConfig, step: int) -> DataPosition:
     mixture = Mixture.from_sources(run.data.list_sources(), run.numerics_version)
     position = DataPosition(mixture, 0, Counter())
     position_step, batch_size = 1, run.batch.sequences
+    remainders = Counter[str]()
 
     def advance_position(batch_count: int) -> DataPosition:
         return position._replace(draw_count=position.draw_count + batch_count * batch_size)
@@ -148,10 +170,15 @@ def get_data_position(run: RunConfig, step: int) -> DataPosition:
         position_step, batch_size = amendment.from_step, settings.batch.sequences
         mixture = Mixture.from_sources(settings.data.list_sources(), run.numerics_version)
         length = run.get_settings(amendment.from_step - 1).model.context_length
-        if length != settings.model.context_length:
+        has_new_length = length != settings.model.context_length
+        has_new_mixture = mixture != position.mixture._replace(remainders=())
+        if (has_new_length or has_new_mixture) and run.numerics_version >= 6:
+            remainders.update(position.mixture.compute_rounding_errors(position.draw_count))
+            mixture = mixture._replace(remainders=tuple(remainders[n] for n in mixture.names))
+        if has_new_length:
             earlier_counts = (*position.earlier_counts, (length, position.count_sequences()))
             position = DataPosition(mixture, 0, Counter(), earlier_counts)
-        elif mixture != position.mixture:
+        elif has_new_mixture:
             position = DataPosition(mixture, 0, position.count_sequences(), position.earlier_counts)
         position = advance_position(amendment.skip_batches or 0)
     return advance_position(step - position_step)
