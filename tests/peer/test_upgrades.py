@@ -223,6 +223,15 @@ def test_every_replaced_version_names_the_last_program():
     assert list_replaced(upgrades.withdraw_upgrades("a")) == ""
 
 
+def test_one_withdrawal_removes_an_upgrade_that_was_recorded_several_times():
+    upgrade, earlier = (
+        create_upgrade("b", "c"),
+        UpgradeFile().apply_upgrade(create_upgrade("a", "b")),
+    )
+    upgrades = earlier.apply_upgrade(upgrade).apply_upgrade(upgrade).apply_upgrade(upgrade)
+    assert upgrades.withdraw_upgrades("b") == earlier
+
+
 def test_upgrade_that_another_version_has_staged_is_void():
     assert UpgradeFile(staged=create_upgrade("a", "b")).get_staged("c") is None
 

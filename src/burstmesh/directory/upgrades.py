@@ -59,7 +59,8 @@ class UpgradeFile(Section, frozen=True, kw_only=True):
         """Remove the staged upgrade, and all that have replaced `version`."""
         if self.is_replaced(version):
             index = max(i for i, item in enumerate(self.applied) if item.old_version == version)
-            return replace(self, staged=None, applied=self.applied[:index])
+            # A write that is repeated after a failed sync lists an upgrade several times.
+            return replace(self, applied=self.applied[:index]).withdraw_upgrades(version)
         return replace(self, staged=None)
 
 
