@@ -19,7 +19,13 @@ from burstmesh.directory.amendments import load_amended_run
 from burstmesh.directory.export import export_stored_run
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
-from burstmesh.local.mesh import LocalMesh, MeshSettings, PeerFailedError, count_peer_directories
+from burstmesh.local.mesh import (
+    LocalMesh,
+    MeshSettings,
+    PeerFailedError,
+    count_peer_directories,
+    get_first_peer_path,
+)
 from burstmesh.model.reloads import detect_reloads
 from burstmesh.peer.vote_digest import find_digest_directory
 from burstmesh.storage.reader import (
@@ -86,7 +92,7 @@ def run_local_mesh(
     )
     run = map_sources(run, lambda source: resolve_source(source, Path.cwd()))
     if count_peer_directories(path):
-        stored_run = load_run_config(path / "peer-0" / "run.toml")
+        stored_run = load_run_config(get_first_peer_path(path) / "run.toml")
         run = adopt_pinned_commit(adopt_numerics_version(run, stored_run), stored_run)
     mesh = LocalMesh(run, path, settings)
     reader, is_finished = StepReader(mesh.peers[0].directory), False
@@ -150,4 +156,5 @@ def fork_directory(
 def _get_run_directory(directory: _PathLike) -> Path:
     """A local mesh stands for its first peer."""
     path = Path(directory)
-    return path / "peer-0" if count_peer_directories(path) and not is_peer_directory(path) else path
+    is_mesh = count_peer_directories(path) and not is_peer_directory(path)
+    return get_first_peer_path(path) if is_mesh else path

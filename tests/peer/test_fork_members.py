@@ -18,7 +18,7 @@ from tests.peer.test_lone_repair import corrupt_record
 from tests.peer.test_stored_member_histories import STEP_12_CHECKSUMS
 from tests.support.member_histories import extract_histories, reserve_address
 from tests.support.meshes import run_peers
-from tests.support.runs import list_checksums, run_cli
+from tests.support.runs import list_checksums, run_cli, write_run
 
 
 @pytest.fixture
@@ -224,3 +224,12 @@ def test_labs_that_share_an_edited_address_agree(histories, tmp_path):
     (second.directory / "members.toml").write_text(format_members(committed, step))
     forks = [fork_peer(first, tmp_path / "a", members), fork_peer(second, tmp_path / "b", members)]
     assert read_membership(forks[0].directory) == read_membership(forks[1].directory)
+
+
+def test_local_mesh_continues_a_fork_without_its_first_peer(tmp_path):
+    mesh, fork = tmp_path / "mesh", tmp_path / "fork"
+    run_cli("local", write_run(tmp_path), "--dir", mesh, "--workers", 1, "--until-step", 1)
+    write_members(path := tmp_path / "members.toml", load_members(mesh / "peer-0/members.toml")[1:])
+    run_cli("fork", mesh, "--step", 1, "--dir", fork, "--members", path)
+    run_cli("local", "--dir", fork, "--workers", 1, "--until-step", 2)
+    assert [len(list_checksums(peer)) for peer in sorted(fork.glob("peer-*"))] == [2, 2]

@@ -174,8 +174,10 @@ class LocalMesh:
         self.last_step = get_last_step(run, until_step)
         options = [] if until_step is None else ["--until-step", str(self.last_step)]
         self.peers = [
-            LocalPeer(self.directory / f"peer-{index}", settings.get_peer_prefix(index), options)
-            for index in range(len(settings.worker_counts))
+            LocalPeer(path, settings.get_peer_prefix(index), options)
+            for index, path in enumerate(
+                list_peer_paths(self.directory, len(settings.worker_counts))
+            )
         ]
         if run.model.factory and not sys.flags.safe_path:  # It may lie beside the user's script.
             paths = [os.path.abspath(sys.path[0]), os.environ.get("PYTHONPATH")]
@@ -302,6 +304,17 @@ class LocalMesh:
                 self._resources.push(sockets.pop_all())
                 return port
         raise InputError(f"cannot bind any port of 127.0.0.1 in the range {PORT_RANGE}")
+
+
+def list_peer_paths(directory: Path, peer_count: int) -> list[Path]:
+    """Return the first `peer_count` peers, which need not exist. A fork can lack any number."""
+    numbers = sorted(int(path.name.removeprefix("peer-")) for path in list_mesh_peers(directory))
+    numbers = numbers if len(numbers) >= peer_count else list(range(peer_count))
+    return [directory / f"peer-{number}" for number in numbers[:peer_count]]
+
+
+def get_first_peer_path(directory: Path) -> Path:
+    return list_peer_paths(directory, 1)[0]
 
 
 def count_peer_directories(directory: Path) -> int:

@@ -5,6 +5,7 @@ from pathlib import Path
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import get_first_peer_path
 
 SAMPLE_VOCAB_SIZE = 1024
 SAMPLE_RUN = f"""\
@@ -33,7 +34,7 @@ warmup_steps = 20
 
 def load_local_run(run_path: Path | None, directory: Path) -> RunConfig:
     """Load `run_path`. Without one, load the run of `directory`, or create the sample run there."""
-    stored_path = directory / "peer-0" / "run.toml"
+    stored_path = get_first_peer_path(directory) / "run.toml"
     if run_path:
         resumed_run = load_run_config(stored_path) if stored_path.exists() else None
         return load_run_config(run_path, resumed_run)

@@ -55,7 +55,8 @@ class MeshMonitor:
         """Return one line for each group of peers that wait for the same thing."""
         groups: dict[str, list[str]] = {}
         for index, text in (await self.fetch_explanations(range(len(self.steps)))).items():
-            groups.setdefault(f"after step {self.steps[index]}: {text}", []).append(f"peer-{index}")
+            name = self._mesh.peers[index].name
+            groups.setdefault(f"after step {self.steps[index]}: {text}", []).append(name)
         return "\n".join(f"  {', '.join(names)} {text}" for text, names in groups.items())
 
     async def wait_for_step(self, step: int) -> None:
