@@ -528,20 +528,3 @@ def test_peer_exits_only_after_repeated_wrong_replays(failure_count):
     with pytest.raises(MiscomputationError) if is_fatal else nullcontext():
         simulation.finish_run()
     assert len(failed_steps) == failure_count
-
-
-@pytest.mark.parametrize("member_count", [1, 3])
-def test_change_in_tokens_after_their_read_commits_nothing(member_count):
-    simulation = start_simulation(member_count)
-    peer = next(iter(simulation.peers.values()))
-    contribution = peer.node.contribution
-
-    def flip_and_add(key, tokens):
-        del contribution._add_tokens
-        tokens[0, 0] ^= 1
-        simulation.checker.record_memory_fault(peer)
-        contribution._add_tokens(key, tokens)
-
-    contribution._add_tokens = flip_and_add
-    simulation.finish_run()
-    assert_only_faulty_peer(simulation, peer)

@@ -82,6 +82,21 @@ def test_equal_wrong_roundings_of_a_sum_commit_nothing(monkeypatch):
         simulation.finish_run()
 
 
+@expect_wrong_step("tokens have no hash once they are read")
+def test_change_in_tokens_after_their_read_commits_nothing():
+    simulation = start_simulation(3)
+    contribution = next(iter(simulation.peers.values())).node.contribution
+
+    def flip_and_add(key, tokens):
+        del contribution._add_tokens
+        tokens[0, 0] ^= 1
+        contribution._add_tokens(key, tokens)
+
+    contribution._add_tokens = flip_and_add
+    with convert_violation():
+        simulation.finish_run()
+
+
 @expect_wrong_step("nothing contradicts equal results")
 @pytest.mark.parametrize("member_count", [1, 3])
 def test_equal_wrong_evaluations_of_every_voter_commit_nothing(member_count, monkeypatch):

@@ -7,6 +7,7 @@ import logging
 import math
 from bisect import insort
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import TypeAlias
 
 from burstmesh.config.amendments import get_settings_id
@@ -22,10 +23,8 @@ from burstmesh.mesh.step_contribution import (
     Tokens,
     WorkerPool,
 )
-from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
-from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ShardSet
 
 READ_RETRY_DELAY_S = 2.0
@@ -56,7 +55,6 @@ class Contribution:
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
         self.on_progress: Callable[[], None] = lambda: None
         """Called when an assignment is computed or abandoned."""
-        self.on_fault: Callable[[str], None] = lambda description: None
         self.corpus_error: str | None = None
         self._corpus_failed_at = 0.0
         self._failed_key: tuple[int, ShardRange] | None = None
@@ -71,8 +69,6 @@ class Contribution:
         self._steps = steps
         self._gradient_chunk_count = gradient_chunk_count
         self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
-        self._token_hashes: dict[tuple[int, ShardRange], bytes] = {}
-        """From the thread that has read the tokens. The pool uses the same arrays."""
         self._services = ContributionServices(
             self._name,
             pool,
@@ -207,7 +203,6 @@ class Contribution:
             if key not in self._tokens:
                 self._read_tokens(key)
         self._tokens = {key: self._tokens.get(key) for key in keys}
-        self._token_hashes = {k: h for k, h in self._token_hashes.items() if k in self._tokens}
         if self.step_id not in (None, self._timed_step_id):
             self._timed_step_id = self.step_id
             self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
@@ -217,7 +212,7 @@ class Contribution:
             self._update_timer(self.open_steps[0])
 
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
-        if (work := self.find_step(pool_sum.step_id)) and self._verify_tokens(work, pool_sum):
+        if work := self.find_step(pool_sum.step_id):
             work.handle_pool_sum(pool_sum)
 
     def forward_sums(self) -> None:
@@ -255,18 +250,6 @@ class Contribution:
             self.on_progress()
             self._runtime.call_later(0, self.follow_plans)
         return work.handle_pool_failure(failed.get_bounds(), message)
-
-    def _verify_tokens(self, work: StepContribution, pool_sum: CheckedPartial) -> bool:
-        """Hash them at an assignment's loss and at its last sum. A fault retracts the others."""
-        key = step, shards = work.step.number, pool_sum.shards.get_bounds()
-        is_due = pool_sum.gradient_index == LOSS_INDEX or work.count_missing_sums(shards) == 1
-        tokens = self._tokens.get(key) if is_due else None
-        if tokens is None or hash_bytes(tokens.tobytes()) == self._token_hashes[key]:
-            return True
-        del self._tokens[key]
-        self.cancel_work(step)
-        self.on_fault(f"the tokens of step {step} have changed in memory")
-        return False
 
     def _update_timer(self, work: StepContribution) -> None:
         """The time of an assignment includes the wait for its tokens."""
@@ -307,16 +290,12 @@ class Contribution:
             self.corpus_error, self._failed_key = str(error), key
             self._runtime.call_later(READ_RETRY_DELAY_S, retry_read)
 
-        def read_and_hash() -> tuple[Tokens, bytes]:
-            tokens = self._read_shards(step, range(*key[1]), amendments)
-            return tokens, hash_bytes(tokens.tobytes())
-
-        def add_tokens(result: tuple[Tokens, bytes]) -> None:
+        def add_tokens(tokens: Tokens) -> None:
             if has_same_settings(step):
-                tokens, self._token_hashes[key] = result
                 self._add_tokens(key, tokens)
 
-        self._runtime.submit("corpus", read_and_hash, add_tokens, handle_error)
+        read = partial(self._read_shards, step, range(*key[1]), amendments)
+        self._runtime.submit("corpus", read, add_tokens, handle_error)
 
     def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
         self.corpus_error = self._failed_key = None

@@ -14,7 +14,6 @@ class DoubtTracker:
         self._driver = driver
         self._contribution = driver.contribution
         self._contribution.on_weights_digest = self._handle_weights_digest
-        self._contribution.on_fault = self.handle_pool_fault
         self._is_pool_held = False
 
     def handle_pool_hold(self, is_held: bool) -> None:

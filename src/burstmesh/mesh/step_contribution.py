@@ -122,9 +122,6 @@ class StepContribution:
             if rows is not None and shards not in self._assigned and self.is_pending(shards):
                 self._assign_shards(shards, rows)
 
-    def count_missing_sums(self, shards: ShardRange) -> int:
-        return len(self._assigned.get(shards, ())) - len(self.buffered_sums.get(shards, ()))
-
     def is_pending(self, shards: ShardRange) -> bool:
         return self.results.is_pending(shards, self.is_probe(shards))
 
