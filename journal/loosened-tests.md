@@ -231,3 +231,21 @@ A model that checked this found a mutant that only the old test caught, so the t
 
 Two of the independent testers' scripts give a fork's pilots the parent's credential, which a fork now refuses, so their set-up fails. They run as adapted copies: that of a fork's workers
 with their parent's weights deletes the fork's `revocations.json`, and that of a lagging lab's excluded host issues a new credential. Their verdicts are unchanged.
+
+## Further tests that changed after commit 4aa466f6
+
+A model that had written none of these changes compared them with that commit, and ran the earlier form of each that could be looser.
+
+| Change | Verdict |
+|---|---|
+| test_overlapping_pool.py adds seeds until one has had a kill | Looser: those seeds could also supply the amendment and the overlap. The first three must again, and do |
+| `test_a_new_leader_knows_the_hold` has all sums instead of ten | Narrower. The case of ten is back, without the wait for a complete gradient, which an open stream no longer gets. It passes |
+| test_holds.py no longer lets a late lab's first sums commit | Needed: that was [the bug](bugs/unfinished-stream-commits-unchecked.md). The replacements require their withdrawal, with and without doubt |
+| `test_a_verifier_that_two_hosts_contradict_is_a_fault_of_the_peer` injects medians | Needed: otherwise the first step's audit finds the fault a step earlier. test_first_step.py now has that case |
+| test_samples.py injects medians | Needed: its set-ups require that the verifier has repeated nothing yet. The limits are the same |
+| The former expected failure of the sampling rate also counts audits | Accepted: it now also requires a confirmation of each of the six hosts |
+| test_export.py encodes a chat without special tokens, and lists the stale files in the manifest | Needed: an export now keeps the base's special tokens, which a new assertion compares. test_export_files.py tests the refusal without a manifest |
+| test_prepare_shares.py and test_stored_corpora.py expect the separators of divided documents | As strict: the numbers are exact, and the first now compares every id |
+| test_log.py expects abbreviated records of checkpoints | As strict: the condition is exact, and the checkpoint is still restored |
+| `test_a_pilot_yields_its_extra_processes_to_another_pilots_claim` is newer than that commit. It first required that the aggregators return | Accepted: a pilot now only gives up processes. Its added sleep lets a wrong return show |
+| test_tokenizer_fidelity.py, test_doctor.py, test_joining.py, test_versions.py, test_weight_segments.py | As strict or stricter. Version 5 keeps its shifts |

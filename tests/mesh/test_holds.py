@@ -138,10 +138,12 @@ def test_hold_that_only_sums_have_announced_expires_before_the_link_timeout():
     assert mesh.world.run_until(lambda: step.epoch > 0, MIN_TIMEOUT_S / 2)
 
 
-def test_a_new_leader_knows_the_hold():
-    lab = StreamingLab(is_leader=False, sum_count=SUM_COUNT)
+@pytest.mark.parametrize("sum_count", [STREAMED_COUNT, SUM_COUNT])
+def test_a_new_leader_knows_the_hold(sum_count):
+    lab = StreamingLab(is_leader=False, sum_count=sum_count)
     lab.peer.node.doubts.handle_pool_hold(True)
-    lab.wait_for_blocked_gradient()
+    if sum_count == SUM_COUNT:  # No other lab completes an open stream.
+        lab.wait_for_blocked_gradient()
     lab.peer.stop()
     leader, successor = sorted(lab.others, key=lambda peer: not peer.node.consensus.is_leader)
     leader.node.leadership.yield_leadership()

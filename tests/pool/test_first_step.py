@@ -108,3 +108,13 @@ def test_a_real_worker_fails_before_the_audits(runner, monkeypatch, kind, signal
             assert not (harness.failures or harness.counters["audit_mismatch"])
 
     asyncio.run(check_pool())
+
+
+def test_a_verifier_that_two_hosts_contradict_in_it_is_a_fault_of_the_peer():
+    simulated = PilotPool(1, [1, 1], get_bits=lambda _: 6)
+    simulated.set_verifier_launch_delay(0)
+    simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.failures)
+    assert "the peer's verifier" in simulated.failures[0]
+    assert not simulated.sums + simulated.get_excluded_hosts()
