@@ -41,11 +41,27 @@
   | In a tenth of each block | +2% | -15% | +22% | -97% |
   | Each block in 5% of the shards | +8% | -8% | +77% | -84% |
 
+- **Built, and not adopted:** a shard whose chunk is under about 2 quanta adds a digit that is 4,096 times finer, as level 0 of a [wide sum](../../docs/internals/numerics.md#wide-sums).
+  Any ordinary term drops that digit, so the order of addition still cannot matter. It cured both expected failures:
+
+  | | Version 6 | With the finer digit |
+  |---|---|---|
+  | The first norm's error after a drop of 16; 64; 1,024 | 26%; 178%; 1,197% | Under 0.1% |
+  | After a drop of 65,536 | 9,861% | 16% |
+  | Muon's directions after the small gradient below | 12.6% | 3.9% |
+  | A small term of 524,288 values: time; bits a value; temporary memory | 0.4 ms; 2.4; under 1 MiB | 9.7 ms; 15.6; 12 MiB |
+  | Adding it to a sum | 0.2 ms | 1.3 ms |
+
+  But a shard cannot tell a drop from ordinary data, such as a chunk of the head in which it has no target. One such term makes the whole sum wide, since the
+  dropped digit's checksum must stay. In 16 steps without a drop, of an untied Llama with 16,384 tokens and 256 sequences, 74% of AdamW's sums and 28% of Muon's were wide.
+  The workers took 77% and 14% more CPU time, on a loaded machine, for equal checksums. Wide sums also get no entropy coding, and another CPU type's audit may
+  find a term on the other side of the threshold. Every run would so depend on a path that is now rare, and no pool was tested with that.
+  Not tried: storing the whole finer value instead of its remainder, which needs only two kernel calls.
 - **Rejected:** a quantum that is always four times finer. It costs two bits a value in every step, and only moves the drop at which the noise shows.
 - **Still open:** the first step of a drop that no amendment announces, or the first two with a gradient delay. Its quantum is fixed before its
   gradient exists. Option 3 remains, and version 6 could clip by its result. It needs a further value in every gradient chunk, sum and audit.
   It would also leave the noise in the update, which matters for Muon: its quantum suits the unclipped norm. At resolution 16, after steps that are clipped 20-fold,
-  one gradient of 1/200 of the norm left the next directions 12% away from PyTorch's instead of 4.5%. Only repeating the step with finer quanta would remove both.
+  one gradient of 1/200 of the norm left the next directions 12% away from PyTorch's instead of 4.5%. The finer digit would remove both.
   A case of `test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch` is expected to fail.
 - **Cost:** 15 ms a step at 355M parameters, to count the exponents. A Llama of 0.24M parameters kept its 7.5 bits a parameter and its losses over 300 steps. Its first step
   after a growth from 1 to 1,024 sequences had 15.7 bits instead of 8.7. Runs of earlier versions keep the bug with their checksums.
