@@ -368,8 +368,8 @@ def test_owner_detects_its_miscomputation(member_count, is_leader, function_name
         simulation.checker.record_memory_fault(peer)
         return wrong_totals[-1]
 
-    def round_wrongly(run, step, chunk, packed):
-        finished = finish_chunk(run, step, chunk, packed)
+    def round_wrongly(run, step, chunk, packed, **options):
+        finished = finish_chunk(run, step, chunk, packed, **options)
         if wrong_totals or chunk.chunk is None:
             return finished
         wrong_totals.append(change_one_value(finished, chunk.size))
@@ -421,6 +421,7 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
 def test_sums_from_wrongly_converted_weights_do_not_commit(member_count, is_leader, is_permanent):
     simulation = start_simulation(member_count)
     peer, others = select_peer(simulation, is_leader)
+    peer.node.replica.get_second_digest = lambda _: None  # As if that conversion were wrong too.
     publish_weights, wrong_steps = peer.pool.publish_weights, []
 
     def publish_wrong_weights(step_id, chunk_index, buffer):
@@ -459,7 +460,7 @@ def test_lone_member_finds_its_wrong_conversion(is_first_after_start, monkeypatc
         peer.stop()
         peer.start()
     simulation.finish_run()
-    assert f"two conversions of the weights for step {wrong_steps[0]} differ" in caplog.text
+    assert f"weights digest of step {wrong_steps[0]} contradicts its earlier one" in caplog.text
     assert_only_faulty_peer(simulation, peer)
 
 

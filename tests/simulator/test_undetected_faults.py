@@ -5,10 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from burstmesh.mesh import all_reduce
-from burstmesh.testbed.simulator import peer as simulated_peer
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.testbed.simulator.scenario import create_scenario
-from burstmesh.testbed.simulator.simulation import Simulation
 from burstmesh.training.transition import Transition
 from tests.simulator.test_faulty_peers import change_one_value, start_simulation
 from tests.support import mesh_simulation
@@ -32,23 +29,8 @@ def convert_violation():
         raise
 
 
-@expect_wrong_step("the state's first hash already includes the change")
-def test_change_in_the_initial_weights_before_their_first_hash_commits_nothing(monkeypatch):
-    simulation, recover_store = Simulation(create_scenario(0, 1)), simulated_peer.recover_store
-
-    def recover_and_flip(*arguments):
-        monkeypatch.undo()
-        store, restored = recover_store(*arguments)
-        restored.state.weights[0] *= -1
-        return store, restored
-
-    monkeypatch.setattr(simulated_peer, "recover_store", recover_and_flip)
-    with convert_violation():
-        simulation.finish_run()
-
-
 @expect_wrong_step("no proposal waits for the other labs' digests")
-def test_wrong_conversion_of_the_only_computing_lab_commits_nothing(monkeypatch):
+def test_equal_wrong_conversions_of_the_only_computing_lab_commits_nothing(monkeypatch):
     simulation, (peer, *others) = mesh_simulation.start_simulation(3, worker_counts=[1, 0, 0])
     publish_weights, wrong_steps = peer.pool.publish_weights, []
 
@@ -60,6 +42,7 @@ def test_wrong_conversion_of_the_only_computing_lab_commits_nothing(monkeypatch)
         publish_weights(step_id, chunk_index, buffer)
 
     peer.pool.publish_weights = publish_wrong_weights
+    peer.node.replica.get_second_digest = lambda _: None  # As if that conversion were wrong too.
     for other in others:  # Their digests are later than the step.
         monkeypatch.setattr(other.node.doubts.cross_check, "list_results", tuple)
     with convert_violation():
@@ -70,29 +53,14 @@ def test_wrong_conversion_of_the_only_computing_lab_commits_nothing(monkeypatch)
 def test_equal_wrong_roundings_of_a_sum_commit_nothing(monkeypatch):
     simulation, finish_chunk, wrong_keys = start_simulation(3), all_reduce.finish_chunk, []
 
-    def round_wrongly(run, step, chunk, packed):
-        finished = finish_chunk(run, step, chunk, packed)
+    def round_wrongly(run, step, chunk, packed, **options):
+        finished = finish_chunk(run, step, chunk, packed, **options)
         if chunk.chunk is None or wrong_keys not in ([], [(step, chunk.index)]):
             return finished
         wrong_keys.append((step, chunk.index))
         return change_one_value(finished, chunk.size)
 
     monkeypatch.setattr(all_reduce, "finish_chunk", round_wrongly)
-    with convert_violation():
-        simulation.finish_run()
-
-
-@expect_wrong_step("tokens have no hash once they are read")
-def test_change_in_tokens_after_their_read_commits_nothing():
-    simulation = start_simulation(3)
-    contribution = next(iter(simulation.peers.values())).node.contribution
-
-    def flip_and_add(key, tokens):
-        del contribution._add_tokens
-        tokens[0, 0] ^= 1
-        contribution._add_tokens(key, tokens)
-
-    contribution._add_tokens = flip_and_add
     with convert_violation():
         simulation.finish_run()
 

@@ -38,6 +38,7 @@ from burstmesh.model.factory_probe import check_factory_is_reproducible
 from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
+from burstmesh.model.stage import Floats
 from burstmesh.storage.files import (
     FILE_MODE,
     DiskDirectory,
@@ -60,6 +61,8 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.training.state import TrainingState, hash_arrays
 
 LOCK_FILE_NAME = "lock"
+
+_MAX_CREATION_COUNT = 3
 
 logger = logging.getLogger(__name__)
 _disk_error = ""
@@ -296,7 +299,7 @@ def _hash_initial_weights(
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, path, stored)
     try:
-        weights = create_initial_weights(run, layout)
+        weights, weights_hash = _create_confirmed_weights(run, layout)
     except InputError:
         if stored:  # A relative path changes when the directory moves.
             return _use_stored_hash(run, layout, path, stored)
@@ -306,9 +309,35 @@ def _hash_initial_weights(
             weights_hash = found[1].fields["initial_weights"]
             with contextlib.suppress(InputError):
                 state = create_initial_state(run, layout, weights_hash)
-                return weights_hash, lambda: state
+                return weights_hash, partial(_set_initial_hash, state, weights_hash)
         raise
-    return hash_arrays([weights]).hex(), partial(TrainingState, run, layout, weights)
+    create_state = partial(TrainingState, run, layout, weights)
+    return weights_hash, lambda: _set_initial_hash(create_state(), weights_hash)
+
+
+def _create_confirmed_weights(run: RunConfig, layout: Layout) -> tuple[Floats, str]:
+    """Create the weights of state 0 until two results have one hash. Only one is held at a time."""
+    hashes: list[str] = []
+    while len(hashes) < _MAX_CREATION_COUNT:
+        weights = create_initial_weights(run, layout, is_strict=not hashes)
+        if (weights_hash := hash_arrays([weights]).hex()) in hashes:
+            if len(hashes) > 1:
+                logger.error("this machine is faulty: two creations of the initial weights differ")
+            return weights, weights_hash
+        hashes.append(weights_hash)
+        del weights
+    message = f"{len(hashes)} creations of the initial weights gave different values"
+    if run.model.factory:
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: {message}; draw them from the global "
+            "generators, which are seeded for each call"
+        )
+    raise MiscomputationError(message)
+
+
+def _set_initial_hash(state: TrainingState, weights_hash: str) -> TrainingState:
+    state.initial_weights_hash = weights_hash
+    return state
 
 
 def load_starting_state(
@@ -316,7 +345,7 @@ def load_starting_state(
 ) -> TrainingState:
     """Return state 0, or zeros in its place if it is unavailable and no step can use it."""
     try:
-        return load_initial_state(run, layout, path, weights_hash)
+        return _set_initial_hash(load_initial_state(run, layout, path, weights_hash), weights_hash)
     except InputError as error:
         if not (run.model.init_from and _fetches_first_state(path)):
             raise

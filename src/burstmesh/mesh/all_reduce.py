@@ -7,7 +7,7 @@ new owner, which makes recomputing that chunk unnecessary.
 
 An owner checks its addition against the sums' linear checksums. It drops a sum that contradicts its
 checksum, and the sender checks its own copy before it repeats that sum. No checksum survives the
-rounding, so the owner rounds twice.
+rounding, so the owner rounds again, with the portable kernel.
 """
 
 import logging
@@ -275,9 +275,9 @@ class AllReduce:
                 total = merge_partials(sums, chunk.size)
                 packed = finish_chunk(self._run, step, chunk, total.packed)
                 digest = hash_bytes(packed)
-                repeated_digest = hash_bytes(finish_chunk(self._run, step, chunk, total.packed))
+                repeated = finish_chunk(self._run, step, chunk, total.packed, is_scalar=True)
                 checked = add_checksum(total, sum(s.checksum for s in sums))
-                if digest == repeated_digest and checked.is_intact(chunk.size):
+                if digest == hash_bytes(repeated) and checked.is_intact(chunk.size):
                     return digest, packed
             return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
 

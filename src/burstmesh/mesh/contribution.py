@@ -7,7 +7,6 @@ import logging
 import math
 from bisect import insort
 from collections.abc import Callable, Iterable
-from functools import partial
 from typing import TypeAlias
 
 from burstmesh.config.amendments import get_settings_id
@@ -25,6 +24,7 @@ from burstmesh.mesh.step_contribution import (
 )
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
+from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ShardSet
 
 READ_RETRY_DELAY_S = 2.0
@@ -55,6 +55,7 @@ class Contribution:
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
         self.on_progress: Callable[[], None] = lambda: None
         """Called when an assignment is computed or abandoned."""
+        self.on_fault: Callable[[str], None] = lambda description: None
         self.corpus_error: str | None = None
         self._corpus_failed_at = 0.0
         self._failed_key: tuple[int, ShardRange] | None = None
@@ -69,6 +70,7 @@ class Contribution:
         self._steps = steps
         self._gradient_chunk_count = gradient_chunk_count
         self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
+        self._token_hashes: dict[tuple[int, ShardRange], bytes] = {}
         self._services = ContributionServices(
             self._name,
             pool,
@@ -76,6 +78,7 @@ class Contribution:
             self.update_holds,
             lambda step_id, digest: self.on_weights_digest(step_id, digest),
             lambda: self.is_in_doubt,
+            self._verify_tokens,
             self._finish_assignment,
         )
 
@@ -203,6 +206,7 @@ class Contribution:
             if key not in self._tokens:
                 self._read_tokens(key)
         self._tokens = {key: self._tokens.get(key) for key in keys}
+        self._token_hashes = {key: self._token_hashes.get(key, b"") for key in keys}
         if self.step_id not in (None, self._timed_step_id):
             self._timed_step_id = self.step_id
             self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
@@ -290,12 +294,30 @@ class Contribution:
             self.corpus_error, self._failed_key = str(error), key
             self._runtime.call_later(READ_RETRY_DELAY_S, retry_read)
 
-        def add_tokens(tokens: Tokens) -> None:
+        def read_tokens() -> tuple[Tokens, bytes]:
+            tokens = self._read_shards(step, range(*key[1]), amendments)
+            return tokens, hash_bytes(tokens.tobytes())
+
+        def add_tokens(result: tuple[Tokens, bytes]) -> None:
             if has_same_settings(step):
+                tokens, self._token_hashes[key] = result
                 self._add_tokens(key, tokens)
 
-        read = partial(self._read_shards, step, range(*key[1]), amendments)
-        self._runtime.submit("corpus", read, add_tokens, handle_error)
+        self._runtime.submit("corpus", read_tokens, add_tokens, handle_error)
+
+    def _verify_tokens(self, step: int, shards: ShardRange) -> bool:
+        """The pool is the caller, so a fault is reported only in the next event."""
+        tokens = self._tokens.get(key := (step, shards))
+        if tokens is None or hash_bytes(tokens.tobytes()) == self._token_hashes[key]:
+            return True
+
+        def report_fault() -> None:
+            if self._tokens.get(key) is tokens:
+                del self._tokens[key]
+                self.on_fault(f"the tokens of step {step} have changed in memory")
+
+        self._runtime.call_later(0, report_fault)
+        return False
 
     def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
         self.corpus_error = self._failed_key = None

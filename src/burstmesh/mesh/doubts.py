@@ -14,6 +14,7 @@ class DoubtTracker:
         self._driver = driver
         self._contribution = driver.contribution
         self._contribution.on_weights_digest = self._handle_weights_digest
+        self._contribution.on_fault = self.handle_pool_fault
         self._is_pool_held = False
 
     def handle_pool_hold(self, is_held: bool) -> None:
@@ -46,7 +47,11 @@ class DoubtTracker:
         self._update_contribution()
 
     def _handle_weights_digest(self, step_id: StepId, digest: bytes) -> None:
+        """The pool's `digest` comes first, since the other labs judge only the first result."""
         self._add_own_result(CheckResult("weights", step_id, digest))
+        second_digest = self._context.replica.get_second_digest(step_id)
+        if second_digest and second_digest != digest:
+            self._add_own_result(CheckResult("weights", step_id, second_digest))
 
     def _add_own_result(self, result: CheckResult) -> None:
         """The pool may be the caller, so a fault is reported only in the next event."""

@@ -143,7 +143,6 @@ class MeshNode:
         self.steps, self.decision = self.driver.steps, self.driver.decision
         self.contribution = self.driver.contribution
         self.doubts = DoubtTracker(context, self.driver)
-        self.decision.on_pool_fault = self.doubts.handle_pool_fault
         self.leadership = Leadership(context, election, self.driver)
         self._fetches = FetchRouter(context, self.retention, self.manifests)
 

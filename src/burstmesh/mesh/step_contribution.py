@@ -59,6 +59,7 @@ class ContributionServices:
     update_holds: Callable[[], object]
     on_weights_digest: Callable[[StepId, bytes], None]
     is_in_doubt: Callable[[], bool]
+    verify_tokens: Callable[[int, ShardRange], bool]
     on_computed: Callable[["StepContribution", ShardRange], None]
 
 
@@ -156,6 +157,8 @@ class StepContribution:
             if self._services.is_in_doubt() or is_retracted:
                 continue
             if not (is_whole or self._can_stream(shards)):
+                continue
+            if is_whole and not self._services.verify_tokens(step.number, shards):
                 continue
             if is_whole and self._interrupts_stream(shards):
                 step.request_retraction()  # The next epoch has no chunk of that stream.

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
+from burstmesh.kernels import _scalar
 from burstmesh.kernels.selected import kernels
 from burstmesh.memory import retain_buffer
 from burstmesh.model.layout import BLOCK_SIZE
@@ -80,16 +81,21 @@ def unpack_floats(packed: Buffer, size: int) -> NDArray[np.float64]:
     return _unpack_wide(packed, size, np.ldexp)
 
 
-def add_packed(packed_list: Sequence[Buffer], size: int, shift: int = 0, key: int = 0) -> Buffer:
+def add_packed(
+    packed_list: Sequence[Buffer], size: int, shift: int = 0, key: int = 0, is_scalar: bool = False
+) -> Buffer:
     """Return the canonical packed sum modulo 2^64 of the arrays in `packed_list`.
 
     The sum is divided by 2^`shift`, and rounded stochastically with the generator key `key`.
-    With a wide term, `shift` must be 0.
+    With a wide term, `shift` must be 0. `is_scalar` selects the portable kernel.
     """
     if any(map(is_wide, packed_list)):
         return _add_wide([WideSum.from_bytes(packed, size) for packed in packed_list], size)
-    terms = reduce_terms(packed_list, size)
-    return write_packed(size, lambda output: kernels.add_packed(output, size, shift, key, *terms))
+    terms, add_terms = (
+        reduce_terms(packed_list, size),
+        (_scalar if is_scalar else kernels).add_packed,
+    )
+    return write_packed(size, lambda output: add_terms(output, size, shift, key, *terms))
 
 
 def reduce_terms(packed_list: Sequence[Buffer], size: int) -> list[Buffer]:

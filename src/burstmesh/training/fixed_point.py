@@ -104,12 +104,17 @@ def get_gradient_shift(run: RunConfig, step: int) -> int:
 
 
 def finish_chunk(
-    run: RunConfig, step: int, gradient_chunk: GradientChunk, packed: Buffer
+    run: RunConfig,
+    step: int,
+    gradient_chunk: GradientChunk,
+    packed: Buffer,
+    is_scalar: bool = False,
 ) -> Buffer:
     """Return the form of the complete sum `packed` that peers exchange, store and apply.
 
     The low bits of a complete sum hold only the shards' rounding noise, so they are rounded off
     stochastically. The loss stays exact, and so does a wide sum that exceeds SUM_LIMIT.
+    `is_scalar` gives the same result with other instructions.
     """
     if gradient_chunk.chunk is None:
         return packed
@@ -118,7 +123,8 @@ def finish_chunk(
             return packed
         packed = pack(unpack(packed, gradient_chunk.size))
     key = derive_key(run, step, -1, gradient_chunk)
-    return add_packed([packed], gradient_chunk.size, get_finish_shift(run.get_settings(step)), key)
+    shift = get_finish_shift(run.get_settings(step))
+    return add_packed([packed], gradient_chunk.size, shift, key, is_scalar)
 
 
 def combine_uses(

@@ -99,6 +99,8 @@ class TrainingState:
 
     placeholder_reason = ""
     """Why zeros stand for the weights of state 0. Nothing may be computed from them."""
+    initial_weights_hash = ""
+    """The hexadecimal `hash_arrays` of the weights of state 0, if its creator knows that."""
 
     def __init__(
         self, run: RunConfig, layout: Layout, weights: Floats, moments: Sequence[Floats] = ()
@@ -155,6 +157,13 @@ class TrainingState:
     def get_exponents(self, chunk: Chunk) -> NDArray[np.int8]:
         start = chunk.offset // BLOCK_SIZE
         return self.exponents[start : start + chunk.size // BLOCK_SIZE]
+
+    def is_changed_initial_state(self) -> bool:
+        """Return whether this is state 0, with other values than it was created with."""
+        if self.step or not self.initial_weights_hash:
+            return False
+        has_moments = any(m.view(np.uint32).any() for m in (self.first_moment, self.second_moment))
+        return has_moments or hash_arrays([self.weights]).hex() != self.initial_weights_hash
 
     def hash_chunk(self, chunk: Chunk) -> bytes:
         return hash_arrays(self.get_arrays(chunk))

@@ -11,6 +11,7 @@ from burstmesh.model.matrices import MuonMatrix
 from burstmesh.model.stage import Floats
 from burstmesh.runtime import Buffer
 from burstmesh.training import optimizer
+from burstmesh.training.batches import request_hash
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.training.muon import Direction, DirectionReader
 from burstmesh.training.record import StepRecord, extend_fingerprint
@@ -52,6 +53,8 @@ class Transition:
         self._direction_reader = DirectionReader(self.directions)
         self.chunk_hashes = [b""] * len(state.layout.chunks)
         self.exponent_copies = [b""] * len(state.layout.chunks)
+        self.buffer_hashes = [b""] * len(state.layout.chunks)
+        """Without a delay, of a second conversion of each result of `preview_chunk`."""
         self.versions: tuple[WeightVersion, ...] = ()
         """The next state's. Previewing or applying a chunk sets its buffers."""
         if state.run.get_settings(self.update.step).optimizer.gradient_delay:
@@ -62,22 +65,27 @@ class Transition:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         state, uses = self.state, self._get_uses(chunk)
         direction = self._direction_reader.read_chunk(chunk, is_last_use=False)
-        version_hashes = []
+        hashes = []
 
-        def predict_buffer(weights: Floats, exponents: NDArray[np.int8]) -> None:
-            for version in self.versions[-1:]:
+        def hash_buffer(weights: Floats, exponents: NDArray[np.int8]) -> None:
+            """It reads `weights` before the chunk's hash does, so a later change shows too."""
+            if self.versions:
                 previous = state.get_arrays(chunk)[0]
-                version_hashes.append(version.predict_buffer(chunk, previous, weights, exponents))
+                hashes.append(self.versions[-1].predict_buffer(chunk, previous, weights, exponents))
+            else:
+                buffer = encode_weights(chunk, state.run.precision, weights, exponents)
+                hashes.append(request_hash([buffer]))
 
         chunk_hash, weights, exponents = optimizer.preview_chunk(
-            state, self.update, chunk, uses, direction, predict_buffer
+            state, self.update, chunk, uses, direction, hash_buffer
         )
         self.chunk_hashes[chunk.index] = chunk_hash
         self.exponent_copies[chunk.index] = exponents.tobytes()
         if not self.versions:
+            self.buffer_hashes[chunk.index] = bytes(*hashes)
             return retain_buffer(encode_weights(chunk, state.run.precision, weights, exponents))
         self._store_previous_version(chunk)
-        self.versions[-1].finish_buffer(chunk, *version_hashes)
+        self.versions[-1].finish_buffer(chunk, *hashes)
         return self.versions[0].get_buffer(chunk)
 
     def list_hashes(self) -> list[bytes]:

@@ -31,6 +31,11 @@ def combine_digests(digests: Iterable[bytes]) -> bytes:
     return blake3(b"".join(digests)).digest()
 
 
+def combine_hashes(hashes: Iterable[bytes]) -> bytes:
+    """Return `combine_digests`, given the whole BLAKE3 hash of each chunk's buffer."""
+    return combine_digests(buffer_hash[:_DIGEST_BYTES] for buffer_hash in hashes)
+
+
 def encode_delta(base: Buffer, buffer: Buffer) -> tuple[bytes, bytes]:
     """Return the digest of `buffer`, and the delta."""
     planes = get_scratch(len(buffer))

@@ -55,7 +55,6 @@ class StepDecision:
     ) -> None:
         self.rejected_hash: bytes | None = None
         """The hash of a proposal for the next step that this peer has twice failed to reproduce."""
-        self.on_pool_fault: Callable[[str], None] = replica.report_fault
         self._runtime = runtime
         self._log = log
         self._replica = replica
@@ -134,8 +133,6 @@ class StepDecision:
             return
         if len(consensus.members) == 1 and not (chosen or self._is_disputed(computed)):
             self._dispute_result(computed)
-            return
-        if len(consensus.members) == 1 and not (chosen or self._confirm_weights(step)):
             return
         if record is None and (self._log.head.step >= replica.step or not consensus.is_member):
             self._complete_record(computed)
@@ -238,12 +235,6 @@ class StepDecision:
                 record.checksum.hex(),
                 computed.checksum.hex(),
             )
-
-    def _confirm_weights(self, step: MeshStep) -> bool:
-        """No other lab's digest checks a lone member's conversion of the weights."""
-        results = step.own_results.get(self._replica.next_step_id)
-        pool_digest = results.weights_digest if results else b""
-        return not pool_digest or self._replica.confirm_weights(pool_digest, self.on_pool_fault)
 
     def _is_disputed(self, record: StepRecord) -> bool:
         return self._disputed is not None and _has_same_gradient(self._disputed, record)

@@ -13,7 +13,7 @@ import logging
 import statistics
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
@@ -41,6 +41,7 @@ from burstmesh.training.record import ChainHead, StepRecord, hash_bytes
 from burstmesh.training.state import TrainingState, get_checksum
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import WeightVersion
+from burstmesh.transfer.weight_coding import combine_hashes
 
 GRADIENT_SAMPLE_COUNT = 5
 RECENT_RECORD_COUNT = 32
@@ -86,8 +87,6 @@ class _Candidate:
     transition: Transition | None = None
     record: StepRecord | None = None
     is_synced: bool = False
-    confirmed_weights: dict[bytes, bool] = field(default_factory=dict)
-    """By the pool's digest of the step's weights: whether a second conversion has given it."""
 
 
 class Replica:
@@ -127,6 +126,7 @@ class Replica:
         self._candidate: _Candidate | None = None
         self._publication: Publication | None = None
         self._publication_count = 0
+        self._second_digests: dict[StepId, bytes] = {}
         self._is_changing = False
         """A commit, the installation of a snapshot or a restore is in progress."""
         self._is_applying = False
@@ -256,25 +256,12 @@ class Replica:
             self._evaluator = Evaluator(self._verified, self._chunks[self.step])
             self._start_evaluation(self._candidate.digests, needs_weights=False, is_repeat=True)
 
-    def confirm_weights(self, pool_digest: bytes, on_fault: Callable[[str], None]) -> bool:
-        """Return whether a second conversion has given the weights that the pool has used.
+    def get_second_digest(self, step_id: StepId) -> bytes | None:
+        """Return the digest of a second conversion, if `step_id` has the latest published weights.
 
-        Until then start on it. Stored versions need none, since the checksum covers them.
+        Stored versions need none, since the checksum covers them.
         """
-        if self.state.versions or not (candidate := self._candidate):
-            return bool(self.state.versions)
-
-        def compare_digests(digest: bytes) -> None:
-            if digest == pool_digest:
-                candidate.confirmed_weights[pool_digest] = True
-                self._listener.handle_replica_progress()
-            else:
-                on_fault(f"two conversions of the weights for step {self.step} differ")
-
-        if pool_digest not in candidate.confirmed_weights:
-            candidate.confirmed_weights[pool_digest] = False
-            self._verified.hash_weights(compare_digests)
-        return candidate.confirmed_weights[pool_digest]
+        return self._second_digests.get(step_id)
 
     def publish_weights(self) -> None:
         """Pass the master weights to the listener, if the next step uses them.
@@ -285,8 +272,15 @@ class Replica:
         if latest and (latest.step_id == step_id or latest.pool_step_id.step > step_id.step):
             return
         if not (self._is_changing or self.state.versions) and self.verify_scalars():
-            publication = self._start_publication(step_id.step, step_id)
-            self._verified.build_weights(partial(self._deliver_weights, publication))
+            publication, hashes = self._start_publication(step_id.step, step_id), []
+
+            def deliver_weights(chunk: Chunk, weights: Buffer, buffer_hash: bytes) -> None:
+                hashes.append(buffer_hash)
+                if publication is self._publication and chunk is self._layout.chunks[-1]:
+                    self._second_digests = {step_id: combine_hashes(hashes)}
+                self._deliver_weights(publication, chunk, weights)
+
+            self._verified.build_weights(deliver_weights)
 
     def create_pool_step_id(self, step: int) -> StepId:
         self._publication_count += 1
@@ -469,6 +463,8 @@ class Replica:
         checksum = get_checksum(state.step, state.clip_factor, hashes)
         if checksum != (self.head.checksum if self.head.step else header.checksum):
             self.report_fault(f"state {self.head.step} does not have the committed checksum")
+        elif self._verified.is_changed_initial_state:
+            self.report_fault("state 0 has changed in memory since its creation")
         return not self.fault
 
     def _start_evaluation(
@@ -527,6 +523,7 @@ class Replica:
             candidate.pending_version.version = transition.versions[-1]
         if (publication := candidate.publication) and publication is self._publication:
             publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
+            self._second_digests = {publication.step_id: combine_hashes(transition.buffer_hashes)}
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
         self.evaluation_s = duration_s = self._runtime.get_time() - candidate.started_at
         self._runtime.record_event(

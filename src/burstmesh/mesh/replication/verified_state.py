@@ -27,10 +27,10 @@ from burstmesh.storage.snapshots import SnapshotHeader, compute_header
 from burstmesh.training.batches import Parts, compute_hashes
 from burstmesh.training.muon import Direction
 from burstmesh.training.optimizer import measure_chunk
+from burstmesh.training.record import hash_bytes
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import WeightVersion
-from burstmesh.transfer.weight_coding import combine_digests, compute_digest
 
 QUEUE_COUNT = 3
 """The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
@@ -53,6 +53,8 @@ class VerifiedState:
         self.state = state
         self.header = compute_header(state)
         """The hashes that the chunks have once every submitted job has run."""
+        self.is_changed_initial_state = state.is_changed_initial_state()
+        """No record has the checksum of state 0. It is checked after `header` has its hashes."""
         self._runtime = runtime
         self._chunks = state.layout.chunks
         self._on_corruption = on_corruption
@@ -115,26 +117,17 @@ class VerifiedState:
         self._run_pass(preview_chunk, on_weights)
         self._run_pass(verify_inputs, finish_chunk)
 
-    def build_weights(self, on_weights: Callable[[Chunk, Buffer], None]) -> None:
+    def build_weights(self, on_weights: Callable[[Chunk, Buffer, bytes], None]) -> None:
+        """`on_weights` also gets the hash of a second conversion of its chunk."""
         verify_chunk = self._create_verifier()
 
-        def build_chunk(chunk: Chunk) -> Buffer:
+        def build_chunk(chunk: Chunk) -> tuple[Buffer, bytes]:
             weights = retain_buffer(self.state.encode_chunk(chunk))
+            buffer_hash = hash_bytes(self.state.encode_chunk(chunk))
             verify_chunk(chunk)
-            return weights
+            return weights, buffer_hash
 
-        self._run_pass(build_chunk, on_weights)
-
-    def hash_weights(self, on_done: Callable[[bytes], None]) -> None:
-        """Convert the master weights again, and pass on the digest that a pool would have."""
-        digests: list[bytes] = []
-
-        def add_digest(chunk: Chunk, digest: bytes) -> None:
-            digests.append(digest)
-            if chunk is self._chunks[-1]:
-                on_done(combine_digests(digests))
-
-        self._run_pass(lambda chunk: compute_digest(self.state.encode_chunk(chunk)), add_digest)
+        self._run_pass(build_chunk, lambda chunk, result: on_weights(chunk, *result))
 
     def verify_chunks(self) -> None:
         self._run_pass(self._create_verifier(), lambda chunk, _: None)

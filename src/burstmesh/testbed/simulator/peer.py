@@ -44,7 +44,7 @@ from burstmesh.testbed.simulator.scenario import Scenario
 from burstmesh.testbed.simulator.workers import SimulatedLauncher
 from burstmesh.training.partial import CheckedPartial
 from burstmesh.training.record import StepRecord
-from burstmesh.training.state import TrainingState
+from burstmesh.training.state import TrainingState, hash_arrays
 from burstmesh.transfer.messages import POOL_PROTOCOL
 
 MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, max_payload_bytes=1 << 20, timeout_s=20.0)
@@ -52,7 +52,9 @@ MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, max_payload_bytes=1 << 20, tim
 
 def create_initial_state(scenario: Scenario) -> TrainingState:
     weights = 0.01 * np.random.default_rng(0).standard_normal(scenario.layout.size, np.float32)
-    return TrainingState(scenario.run, scenario.layout, weights)
+    state = TrainingState(scenario.run, scenario.layout, weights)
+    state.initial_weights_hash = hash_arrays([weights]).hex()
+    return state
 
 
 def get_run_identity(scenario: Scenario) -> RunIdentity:
