@@ -2,10 +2,12 @@
 
 import weakref
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.directory import startup
-from burstmesh.errors import MiscomputationError
+from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.training.state import hash_arrays
@@ -45,6 +47,15 @@ def test_three_different_creations_store_nothing(tmp_path, monkeypatch):
     with pytest.raises(MiscomputationError, match="3 creations of the initial weights"):
         startup.open_run(run, get_layout(run), tmp_path / "peer")
     assert not (tmp_path / "peer/data").exists()
+
+
+def test_factory_whose_weights_differ_in_each_call_is_named(tmp_path, monkeypatch):
+    layout = get_layout(run := create_run(tmp_path))
+    run = replace(run, model=replace(run.model, factory="models:create"))
+    results = iter(np.eye(3, dtype=np.float32))
+    monkeypatch.setattr(startup, "create_initial_weights", lambda *_, is_strict: next(results))
+    with pytest.raises(InputError, match="'models:create': 3 creations"):
+        startup._create_confirmed_weights(run, layout)
 
 
 def test_state_0_of_a_start_and_of_a_restore_knows_its_hash(tmp_path):
