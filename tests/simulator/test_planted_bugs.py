@@ -160,6 +160,7 @@ def name_weights_by_step(monkeypatch):
 
     wrap_method(monkeypatch, OpenSteps, "get_all_reduce", get_all_reduce)
     monkeypatch.setattr("burstmesh.pool.pool.Pool.get_weights_digest", lambda *_: b"any")
+    monkeypatch.setattr(Replica, "get_second_digest", lambda *_: b"any")
     monkeypatch.setattr(ChainHead, "next_step_id", property(lambda h: StepId(h.step + 1, b"")))
 
 
