@@ -49,10 +49,11 @@ def test_start_retries_failed_directory_fsync(tmp_path, monkeypatch, caplog):
     assert "not starting until the disk accepts writes" in caplog.text
 
 
-def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog):
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
+def test_start_retries_lock_on_full_disk(tmp_path, monkeypatch, caplog, error_number):
     (tmp_path / "peer.toml").write_text('name = "a"\n')
     monkeypatch.setattr(process, "OpenedPeer", Mock(side_effect=InputError("lock acquired")))
-    inject_error_once(monkeypatch, "open", errno.ENOSPC)
+    inject_error_once(monkeypatch, "open", error_number)
     with pytest.raises(InputError, match="lock acquired"):
         process.run_peer(tmp_path, process.PeerOptions())
     assert "not starting until the disk accepts writes" in caplog.text

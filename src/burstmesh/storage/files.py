@@ -37,7 +37,7 @@ class DiskFullError(WriteError):
 def is_retryable_error(error: Exception) -> bool:
     """Return whether a peer waits for its disk and repeats the operation that raised `error`."""
     error_number = getattr(error.__cause__, "errno", None)
-    retryable_numbers = (*DAMAGE_ERRNOS, errno.ENOSPC, errno.EDQUOT, errno.ESTALE)
+    retryable_numbers = (*DAMAGE_ERRNOS, errno.ENOSPC, errno.EDQUOT, errno.ESTALE, errno.EROFS)
     return isinstance(error, WriteError | ReadError) or error_number in retryable_numbers
 
 
