@@ -6,6 +6,7 @@ import pytest
 
 from burstmesh.peer import worker_access
 from burstmesh.pool.workers import RESTART_TIMEOUT_S
+from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import CpuSet, Host
 from tests.pool.test_doubt import drop_undecided_mismatch, list_attempts
 from tests.pool.test_evidence import FAULTY_HOST, HEALTHY_HOSTS, start_pool
@@ -261,3 +262,25 @@ def test_a_slow_remote_host_gets_the_time_to_sample_the_peers_machine():
         if not simulated.counters["audit_mismatch"]:
             attempt_step(simulated)
     assert simulated.counters["audit_mismatch"] and simulated.counters["attempt_cancelled"]
+
+
+@pytest.mark.parametrize("shard_count", [1, 2])
+@pytest.mark.parametrize("is_diverged", [False, True])
+def test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host(
+    is_diverged, shard_count
+):
+    def add_failure(worker, *_):
+        if worker.compute and (is_diverged or worker.machine is peer_machine):
+            worker.compute.next_error = GradientRangeError(0)
+
+    simulated = PilotPool(shard_count, [], has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    peer_machine = simulated.add_local_workers(shard_count)
+    simulated.run_step()
+    simulated.add_machine(0).cost_factor = 12
+    simulated.machines[0].cpu_set, simulated.machines[0].core_count = CpuSet("slow", 1), 1
+    simulated.start_worker(simulated.machines[0])
+    simulated.launcher.on_message = simulated.launcher.verifier_launcher.on_message = add_failure
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.failures or simulated.pool.get_status().suspect_hosts)
+    assert simulated.counters["range_error"] > 1 and bool(simulated.failures) == is_diverged

@@ -281,6 +281,8 @@ class Auditor:
                 audit.repetitions, audit.confirmed, audit.is_deferred = {}, 0, True
                 is_local = self._manager.is_on_peer_machine
                 audit.verified_workers = {w for w in audit.workers if not is_local(w)}
+            elif verdict and verdict.winners[0].failure and self._awaits_remote_result(audit):
+                continue  # The peer's machine has only one vote on a divergence.
             elif verdict:
                 audit.is_decided = True
                 self._apply_verdict(audit, verdict)
@@ -621,8 +623,8 @@ class Auditor:
             voters = list(eligibility.iterate_workers(parties)) if are_absent else []
             self._shared.ties.add_tie(audit, verdict, voters)
             return
-        if winner.failure:
-            if audit.assignment in self._open:
+        if winner.failure:  # A rejected assignment has a doubted machine, and is computed again.
+            if audit.assignment in self._open and not audit.assignment.is_rejected:
                 names = " and ".join(_describe_source(audit, r) for r in verdict.winners)
                 for other in self._open[audit.assignment].audits.values():
                     other.is_decided = True
@@ -654,7 +656,8 @@ class Auditor:
         context = self._context
         is_whole = audit.tests_all_stages(audit.original, len(context.chunks))
         if is_whole and len({worker.machine_id for worker in audit.workers}) == 1:
-            if not (self._has_late_host(audit) and self._shared.rotation.extend_local_timeout()):
+            is_late = audit.is_overdue and self._has_pending_host(audit)
+            if not (is_late and self._shared.rotation.extend_local_timeout()):
                 self._shared.rotation.add_confirmation(audit)
             if audit.is_training:
                 if audit is self._shared.sample:
@@ -662,11 +665,14 @@ class Auditor:
                 worker = next(iter(audit.workers))
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
 
-    def _has_late_host(self, audit: Audit) -> bool:
-        """Return whether the overdue peer's machine has confirmed itself beside a usable host."""
-        is_required = audit.is_overdue and audit.assignment in self._open
+    def _awaits_remote_result(self, audit: Audit) -> bool:
+        return audit.task is not None and self._has_pending_host(audit)
+
+    def _has_pending_host(self, audit: Audit) -> bool:
+        """Return whether only the peer's machine has results, although a remote host is usable."""
+        is_open = audit.assignment in self._open
         is_local = all(map(self._manager.is_on_peer_machine, audit.list_parties()))
-        return is_required and is_local and bool(self._list_local_audits([audit]))
+        return is_open and is_local and bool(self._list_local_audits([audit]))
 
 
 def _is_recurring(audit: Audit) -> bool:

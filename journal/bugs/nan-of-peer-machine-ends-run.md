@@ -1,0 +1,8 @@
+# NaN on the peer's machine halted a healthy run beside a slow host
+
+- **Found by** an independent tester (a model).
+- **Symptom.** The peer exited with "the run has diverged", while a remote host with 0.15 cores had already returned a finite loss for that task.
+- **Cause.** That repetition was late, so the verifier ran too, and failed in the same way. An incomplete result contradicts no failure.
+- **Fix.** A failure that only the peer's machine has computed waits for the remote repetition, for as long as a remote host is usable. After a tie, the assignment's other failures are no divergence either.
+- **Cost.** A run that has really diverged halts one task of that host later.
+- **Test.** `test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host`.
