@@ -4,10 +4,12 @@ import pytest
 
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.transfer.messages import Host
+from burstmesh.worker.compute import SumEmitter
 from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
 from tests.pool.test_torch_audits import CHUNKS, create_audit, create_term, do_results_agree
+from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 
 
@@ -68,3 +70,18 @@ def test_three_differing_results_of_a_custom_model_confirm_nothing():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is within the tolerance")
 def test_torch_gradient_that_is_a_tenth_too_large_is_a_mismatch_on_another_cpu_type():
     assert not do_results_agree(CHUNKS, 1.1 * CHUNKS, cpu_types=("a", "b"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every outlier needs an audit")
+def test_healthy_tasks_with_one_very_long_answer_are_only_sampled(monkeypatch):
+    def add_unequal_norms(original, emitter, gradient_index, _, norm):
+        for index, shard in enumerate(emitter._job.shards):
+            original(emitter, gradient_index, shard, norm * (1 if index else 25))
+
+    wrap_method(monkeypatch, SumEmitter, "add_shard_norm", add_unequal_norms)
+    simulated = PilotPool(12, [1, 1, 1], audit_fraction=0.01, get_bits=lambda _: 12)
+    simulated.run_step()
+    simulated.counters.clear()
+    for _ in range(3):
+        simulated.run_step()
+    assert simulated.counters["verification"] + simulated.counters["audit"] <= 3

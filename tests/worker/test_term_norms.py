@@ -8,6 +8,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row
+from burstmesh.model.layout import LOSS_INDEX
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
@@ -24,7 +26,7 @@ from tests.support.tasks import TaskRunner, create_run
 SHARD_COUNT = 16
 
 
-def compute_norms(shard_count, has_equal_shards=False, field="norm"):
+def compute_norms(shard_count, has_equal_shards=False, field="norm", target_counts=()):
     """Return `field` of each term of one task, by gradient index."""
     runner, callbacks, sums, errors = (
         TaskRunner(create_run(sequences=SHARD_COUNT)),
@@ -32,12 +34,17 @@ def compute_norms(shard_count, has_equal_shards=False, field="norm"):
         [],
         [],
     )
+    rows = runner.tokens[[0] * shard_count if has_equal_shards else slice(shard_count)]
+    if target_counts:
+        for row, target_count in zip(rows, target_counts, strict=True):
+            row[:-target_count] |= NO_TARGET
+        rows = np.array([encode_masked_row(row, 1.0) for row in rows])
     job = Job(
         1,
         1,
         runner.run.get_shard_settings(1),
         ShardSet.from_range(0, shard_count),
-        runner.tokens[[0] * shard_count if has_equal_shards else slice(shard_count)].tobytes(),
+        rows.tobytes(),
         ChunkSet.from_range(0, len(runner.layout.gradient_chunks)),
         SumBudget(1 << 30),
         weights=dict(enumerate(runner.buffers)),
@@ -64,6 +71,22 @@ def test_the_reported_loss_is_exactly_that_of_the_largest_shard(monkeypatch, sha
 
     monkeypatch.setattr(executor._Task, "_run_forward", scale_first_loss)
     assert compute_norms(shard_count)[0] == pytest.approx(factor * healthy_loss, rel=1e-5)
+
+
+@pytest.mark.parametrize("other_counts", [[1], [1, 1, 13]], ids=str)
+@pytest.mark.parametrize("counts", [[13], [13, 1, 1]], ids=str)
+def test_a_loss_over_16_times_the_median_is_an_outlier_whatever_its_targets(
+    monkeypatch, counts, other_counts
+):
+    """The first shard's loss is 26 times the median shard's, but only twice that per target."""
+    median_loss = compute_norms(len(other_counts), False, "median_norm", other_counts)[0]
+    run_forward = executor._Task._run_forward
+
+    def double_first_loss(task, stage, index, call):
+        return run_forward(task, stage, index, call) * (1 if call.row else 2)
+
+    monkeypatch.setattr(executor._Task, "_run_forward", double_first_loss)
+    assert compute_norms(len(counts), target_counts=counts)[0] > OUTLIER_FACTOR * median_loss
 
 
 def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
@@ -109,7 +132,7 @@ def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
 
 
-def build_term(shard_factors, sum_factor, target_counts=()):
+def build_term(shard_factors, sum_factor):
     """Return a term's norm and median norm. All factors refer to the norm of one unit shard."""
 
     values = np.geomspace(100, 200, 64).repeat(64)  # One block's estimate is a power of two.
@@ -119,7 +142,7 @@ def build_term(shard_factors, sum_factor, target_counts=()):
 
     settings, shards = SimpleNamespace(quantum_shift=0), range(len(shard_factors))
     job = SimpleNamespace(role_id=1, shards=shards, settings=settings)
-    emitter = compute.SumEmitter(job, True, target_counts)
+    emitter = compute.SumEmitter(job, True)
     unit_norm = math.sqrt(summarize_packed(pack_values(1), values.size)[1])
     for shard, factor in enumerate(shard_factors):
         emitter.add_shard_norm(1, shard, factor * unit_norm)
@@ -128,10 +151,10 @@ def build_term(shard_factors, sum_factor, target_counts=()):
     return term["norm"] / unit_norm, term["median_norm"] / unit_norm
 
 
-def exceeds_limit(factors, target_counts, other_factors, other_target_counts):
+def exceeds_limit(factors, other_factors):
     """Return whether a task is an outlier among tasks with `other_factors`."""
-    norm, _ = build_term(factors, math.hypot(*factors), target_counts)
-    _, median_norm = build_term(other_factors, math.hypot(*other_factors), other_target_counts)
+    norm, _ = build_term(factors, math.hypot(*factors))
+    _, median_norm = build_term(other_factors, math.hypot(*other_factors))
     return norm > OUTLIER_FACTOR * median_norm
 
 
@@ -153,67 +176,61 @@ def test_shards_without_targets_do_not_set_the_median():
 
 
 @pytest.mark.parametrize(("long_factor", "is_outlier"), [(15, False), (17, True), (25, True)])
-def test_a_shards_targets_do_not_change_the_limit_on_its_gradient(long_factor, is_outlier):
-    factors, target_counts = [1] * 29 + [long_factor] * 3, [4] * 29 + [100] * 3
-    norm, median_norm = build_term(factors, math.hypot(*factors), target_counts)
+def test_large_shards_do_not_change_the_limit_on_a_gradient(long_factor, is_outlier):
+    factors = [1] * 29 + [long_factor] * 3
+    norm, median_norm = build_term(factors, math.hypot(*factors))
     assert median_norm == pytest.approx(1) and (norm > 16 * median_norm) == is_outlier
 
 
 def test_a_long_answer_that_is_miscomputed_sixfold_is_an_outlier():
     """Its healthy norm is 5 times the median shard's, so the wrong one is 30 times that."""
-    factors, target_counts = [1] * 29 + [5, 5, 30], [4] * 29 + [100] * 3
-    assert exceeds_limit(factors, target_counts, [1] * 29 + [5] * 3, target_counts)
+    assert exceeds_limit([1] * 29 + [5, 5, 30], [1] * 29 + [5] * 3)
 
 
 def test_a_wrong_short_answer_is_an_outlier_if_only_other_tasks_have_long_ones():
-    assert exceeds_limit([17] + [1] * 31, [4] * 32, [1] * 29 + [5] * 3, [4] * 29 + [100] * 3)
+    assert exceeds_limit([17] + [1] * 31, [1] * 29 + [5] * 3)
 
 
 def test_the_long_answers_of_other_shards_do_not_hide_a_wrong_short_one():
-    factors, target_counts = [17] + [1] * 28 + [5] * 3, [4] * 29 + [100] * 3
-    assert exceeds_limit(factors, target_counts, [1] * 29 + [5] * 3, target_counts)
+    assert exceeds_limit([17] + [1] * 28 + [5] * 3, [1] * 29 + [5] * 3)
 
 
 def test_a_short_answer_does_not_hide_a_wrong_long_one_in_its_task():
-    assert exceeds_limit([1, 17 * 8], [2, 128], [8, 8], [128, 128])
+    assert exceeds_limit([1, 17 * 8], [8, 8])
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_target_counts_neither_lower_the_norm_nor_raise_the_median_past_the_largest_shard(seed):
+def test_the_largest_shard_is_between_the_median_and_the_norm(seed):
     generator = np.random.default_rng(seed)
     factors = generator.lognormal(1, 1, seed % 5 + 1).tolist()
-    target_counts = generator.choice([0, 1, 4, 128], len(factors)).tolist()
-    norm, median_norm = build_term(factors, math.hypot(*factors) / 2, target_counts)
+    norm, median_norm = build_term(factors, math.hypot(*factors) / 2)
     assert median_norm / 1.001 <= max(factors) <= norm * 1.001
 
 
-def build_loss_term(losses, target_counts):
-    """`losses` are the shards' sums over their targets, of which a step's mean shard has 10."""
+def build_loss_term(losses):
+    """`losses` are the shards' sums over their targets."""
     job = SimpleNamespace(role_id=1, shards=range(len(losses)))
-    emitter = compute.SumEmitter(job, True, [count / 10 for count in target_counts])
+    emitter = compute.SumEmitter(job, True)
     for shard, loss in enumerate(losses):
-        emitter.add_shard_norm(compute.LOSS_INDEX, shard, loss)
-    chunk = SimpleNamespace(chunk=None, index=compute.LOSS_INDEX, size=64)
+        emitter.add_shard_norm(LOSS_INDEX, shard, loss)
+    chunk = SimpleNamespace(chunk=None, index=LOSS_INDEX, size=64)
     packed = pack(np.array([sum(losses)] + [0] * 63, np.int64))
     return decode_terms(emitter.build_term(chunk, packed, b""))[0]
 
 
 def test_a_low_loss_of_the_long_answers_does_not_make_a_task_an_outlier_among_its_copies():
-    term = build_loss_term([28] * 11 + [2] * 5, [4] * 11 + [100] * 5)
+    term = build_loss_term([28] * 11 + [2] * 5)
     assert term["norm"] <= OUTLIER_FACTOR * term["median_norm"]
 
 
-@pytest.mark.parametrize("other_counts", [[1, 1], [1, 1, 400], [400, 400], [0, 0, 4]], ids=str)
-@pytest.mark.parametrize("counts", [[1], [400], [1, 400], [400, 1], [400, 400, 1]], ids=str)
-@pytest.mark.parametrize("factor", [1, 15, 17])
-def test_the_limit_on_a_loss_per_target_is_independent_of_all_target_counts(
-    factor, counts, other_counts
-):
-    term = build_loss_term([factor * counts[0], *counts[1:]], counts)
-    limit = OUTLIER_FACTOR * build_loss_term(other_counts, other_counts)["median_norm"]
-    assert (term["norm"] > limit) == (factor > 16)
+@pytest.mark.parametrize("other_losses", [[1, 1], [1, 1, 400], [0, 0, 1]], ids=str)
+@pytest.mark.parametrize("task_losses", [[], [1], [0, 0, 15]], ids=str)
+@pytest.mark.parametrize("loss", [1, 15, 17])
+def test_the_limit_on_a_loss_is_16_times_the_median_shards(loss, task_losses, other_losses):
+    limit = OUTLIER_FACTOR * build_loss_term(other_losses)["median_norm"]
+    assert (build_loss_term([loss, *task_losses])["norm"] > limit) == (loss > 16)
 
 
 def test_a_wrong_loss_of_a_shard_without_targets_is_an_outlier():
-    term = build_loss_term([170, 10, 10], [0, 10, 10])
+    term = build_loss_term([170, 10, 10])
     assert term["norm"] > OUTLIER_FACTOR * term["median_norm"]

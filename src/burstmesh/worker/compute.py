@@ -1,13 +1,13 @@
 """The interface between a worker's event thread and whatever computes its attempts."""
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple, Protocol
 
 from burstmesh.config.run import ShardSettings
-from burstmesh.model.layout import LOSS_INDEX, GradientChunk
+from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed, unpack
 from burstmesh.training.projections import project_packed
@@ -63,14 +63,8 @@ class Job:
 class SumEmitter:
     """Finds memory for one job's sums, on the thread that computes them."""
 
-    def __init__(self, job: Job, is_exact: bool, target_shares: Sequence[float] = ()) -> None:
-        """Unless `is_exact`, CPU types differ in their bits, so terms need projections.
-
-        `target_shares` has each shard's target count divided by the mean of its step's shards.
-        """
-        shares = zip(job.shards, target_shares or [1.0] * len(job.shards), strict=True)
-        self._target_shares = {shard: share or 1.0 for shard, share in shares}
-        """A shard without targets may have an auxiliary loss, and counts as an average one."""
+    def __init__(self, job: Job, is_exact: bool) -> None:
+        """Unless `is_exact`, CPU types differ in their bits, so terms need projections."""
         self._job = job
         self._is_exact = is_exact
         self._free_regions: list[memoryview] = []
@@ -93,17 +87,14 @@ class SumEmitter:
             sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
-        norms, shares = self._shard_norms.pop(chunk.index, {}), self._target_shares
-        shard_norms, total_share = list(norms.values()), float(len(shares))
-        if chunk.index == LOSS_INDEX:  # Like the logged loss, a shard's is the mean per target.
-            shard_norms = [norm / shares[shard] for shard, norm in norms.items()]
-            total_share = sum(shares.values())
-        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / total_share
+        shard_norms = list(self._shard_norms.pop(chunk.index, {}).values())
+        shard_count = len(self._job.shards)
+        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / shard_count
         # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
         median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
         # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
         # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
-        norm = max(largest_norm, sum_norm / math.sqrt(total_share) if chunk.chunk else mean_norm)
+        norm = max(largest_norm, sum_norm / math.sqrt(shard_count) if chunk.chunk else mean_norm)
         projections = b"" if self._is_exact else project_packed(packed, chunk.size)
         return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
 

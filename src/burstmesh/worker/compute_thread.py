@@ -11,7 +11,6 @@ from typing import NoReturn
 
 import numpy as np
 
-from burstmesh.data.shard_rows import decode_row
 from burstmesh.kernels.threads import set_thread_count
 from burstmesh.memory import trim_heap
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
@@ -178,11 +177,7 @@ class _JobRun:
         self._remaining_sum_count = len(job.gradient_indices)
         chunk_count = len(executor.engine.layout.gradient_chunks)
         self._batch_size = int(np.clip(chunk_count // _MIN_BATCH_COUNT, *_SUM_BATCH_RANGE))
-        model = executor.run.model
-        tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
-        rows = (decode_row(row, model.context_length) for row in tokens)
-        shares = [row.target_count * row.loss_weight / model.context_length for row in rows]
-        self._emitter = SumEmitter(job, model.engine == "native", shares)
+        self._emitter = SumEmitter(job, executor.run.model.engine == "native")
         self._stage_chunks: set[int] = set()
         """Those of the stage whose weights the listener was last asked for."""
         self._saved_at_s = 0.0
