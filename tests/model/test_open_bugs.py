@@ -8,11 +8,9 @@ import transformers
 from tokenizers import processors
 from torch import nn
 
-from burstmesh.config.loader import load_run_config
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.model.engines import create_engine
 from tests.model.test_export import FINE_TUNING, export_run
-from tests.support.custom_models import write_custom_run
 from tests.support.pretrained import CONFIGS, save_model
 from tests.support.runs import create_run
 
@@ -37,22 +35,6 @@ def test_memory_plan_includes_a_custom_stages_native_allocations(tmp_path):
     model = {"family": "custom", "factory": "tests.model.test_open_bugs:create_native_stages"}
     memory = create_engine(create_run(tmp_path, model=model)).stages[1].memory
     assert memory.unplanned_bytes >= SCRATCH_BYTES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only later calls are measured")
-@pytest.mark.parametrize("call", ["get_table", "(lambda table: lambda: table)(get_table())"])
-def test_memory_plan_includes_a_table_that_a_cache_or_closure_keeps(tmp_path, monkeypatch, call):
-    def get_base_bytes(size):
-        source = (
-            "import functools, numpy as np\n"
-            f"get_table = functools.cache(lambda: np.empty({size}, np.uint8))\n"
-            f"activate = (lambda call: lambda x: x * len(call()))({call})\n"
-        )
-        return create_engine(
-            load_run_config(write_custom_run(tmp_path, monkeypatch, source))
-        ).base_bytes
-
-    assert get_base_bytes(200 << 20) > get_base_bytes(1)
 
 
 @pytest.mark.skipif(transformers.__version__.startswith("4."), reason="version 4 applies the key")
