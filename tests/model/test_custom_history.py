@@ -29,7 +29,22 @@ def count_call(state, hidden):
     return hidden * (1 + state["count"] * 1e-6)
 
 
+def scale_gradient(hidden, factor):
+    (hidden := hidden.clone()).register_hook(lambda gradient: gradient * factor)
+    return hidden
+
+
+def write_mask_data(state, ids):
+    state.setdefault("mask", count_documents(ids)).data.copy_(count_documents(ids))
+
+
 CASES = {
+    "backward_mask": (
+        lambda s, ids: s.update(mask=count_documents(ids)),
+        lambda s, h: scale_gradient(h, 1 + s["mask"]),
+    ),
+    "backward_noise": (None, lambda _, h: scale_gradient(h, 1 + 1e-6 * torch.rand_like(h))),
+    "data_mask": (write_mask_data, lambda s, h: h + s["mask"]),
     "mask": (lambda s, ids: s.update(mask=count_documents(ids)), lambda s, h: h + s["mask"]),
     "ids": (lambda s, ids: s.update(ids=ids), lambda s, h: h + count_documents(s["ids"])),
     "mask_in_place": (
@@ -90,16 +105,21 @@ def expect_acceptance(name, reason):
 
 
 LIST_MASK = expect_acceptance("list_mask", "the stage keeps no tensor")
+DATA_MASK = expect_acceptance("data_mask", "the write changes no version counter")
 LATE_COUNTER = expect_acceptance("late_counter", "the check makes too few calls")
 
 
-@pytest.mark.parametrize("name", ["mask", "ids", "mask_in_place", "optional_mask", LIST_MASK])
+@pytest.mark.parametrize(
+    "name", ["mask", "ids", "mask_in_place", "optional_mask", "backward_mask", LIST_MASK, DATA_MASK]
+)
 def test_bypass_that_only_one_token_shows_is_refused(name):
     with pytest.raises(InputError, match="a later stage reads a tensor that stage 0 keeps"):
         check_model(name)
 
 
-@pytest.mark.parametrize("name", ["jitter", "rare_noise", "counter", LATE_COUNTER])
+@pytest.mark.parametrize(
+    "name", ["jitter", "rare_noise", "counter", "backward_noise", LATE_COUNTER]
+)
 def test_noise_or_a_counter_within_the_tolerances_is_refused(name):
     with pytest.raises(InputError, match="two passes of one sequence give different logits"):
         check_model(name)
@@ -111,11 +131,11 @@ def test_state_without_an_effect_is_accepted(name, precision):
     check_model(name, precision)
 
 
-@pytest.mark.parametrize(("name", "expected_count"), [("plain", 3), ("constant_mask", 4)])
+@pytest.mark.parametrize(("name", "expected_count"), [("plain", 4), ("constant_mask", 5)])
 def test_later_stages_do_not_run_for_the_whole_vocabulary(monkeypatch, name, expected_count):
-    hash_logits, calls = custom_history._hash_logits, []
+    hash_results, calls = custom_history._hash_results, []
     monkeypatch.setattr(
-        custom_history, "_hash_logits", lambda *a: calls.append(None) or hash_logits(*a)
+        custom_history, "_hash_results", lambda *a: calls.append(None) or hash_results(*a)
     )
     check_model(name)
     assert len(calls) == expected_count

@@ -210,6 +210,11 @@ def update_buffer(stage, hidden):
     return hidden + stage.offset.add_(1e-7)
 
 
+def update_buffer_in_backward_pass(stage, hidden):
+    (hidden := hidden.clone()).register_hook(lambda gradient: (stage.offset.add_(1), gradient)[1])
+    return hidden
+
+
 def update_number(stage, hidden):
     stage.offset += 1e-7
     return hidden + stage.offset
@@ -255,6 +260,7 @@ INVALID_BLOCKS = {
     "dropout": lambda: [Function(lambda stage, hidden: nn.functional.dropout(hidden))],
     "counter": lambda: [Function(lambda stage, h: h * stage.count.add_(1), count=torch.zeros(()))],
     "slow_buffer": lambda: [Function(update_buffer, offset=torch.zeros(()))],
+    "backward_buffer": lambda: [Function(update_buffer_in_backward_pass, offset=torch.zeros(()))],
     "slow_number": lambda: [Function(update_number, offset=0.0)],
     "inactive_hook": lambda: create_inactive_hook("register_hook"),
     "accumulation_hook": lambda: create_inactive_hook("register_post_accumulate_grad_hook"),
@@ -351,6 +357,7 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("dropout", "the loss is .* must be deterministic"),
         ("counter", "the loss is .* keep no state"),
         ("slow_buffer", "each call changes a buffer or an attribute of the module 1"),
+        ("backward_buffer", "each call changes a buffer or an attribute of the module 1"),
         ("slow_number", "each call changes a buffer or an attribute of the module 1"),
         ("inactive_hook", r"1\.bias has a gradient hook"),
         ("accumulation_hook", r"1\.bias has a gradient hook"),

@@ -53,7 +53,9 @@ def check_custom_model(
     versions = {name: parameter._version for name, parameter in modules.named_parameters()}
     with _report_errors(f"{prefix}: nn.Sequential(*stages)"):
         expected_loss = _compute_plain_gradient(run, modules, tokens)
-        stateful_name = _find_stateful_module(run, modules, tokens)
+        stateful_name = _find_stateful_module(
+            modules, lambda: _compute_plain_loss(run, modules, tokens)
+        )
     for name, parameter in modules.named_parameters():
         values = parameter.detach().numpy()
         is_equal = np.array_equal(values, read_tensor(layout, weights, name), equal_nan=True)
@@ -63,10 +65,7 @@ def check_custom_model(
         raise InputError(f"{prefix}: {problem}")
     _compare_stages(run, layout, modules, weights, tokens, expected_loss)
     if stateful_name:
-        raise InputError(
-            f"{prefix}: each call changes a buffer or an attribute of the module {stateful_name}, "
-            "so every worker would have another value; stages must keep no state between calls"
-        )
+        raise InputError(f"{prefix}: {_describe_state_change(stateful_name)}")
 
     # A layer that starts at zero hides differences in the layers before it, until it is trained.
     perturbed_weights, generator = weights.copy(), torch.Generator().manual_seed(0)
@@ -81,6 +80,14 @@ def check_custom_model(
         _check_repeated_pass(run, layout, modules, weights, tokens)
     else:
         _compare_stages(run, layout, modules, perturbed_weights, tokens, expected_loss)
+        # A hook can change the state in the backward pass.
+        with _report_errors(f"{prefix}: nn.Sequential(*stages)"):
+            stateful_name = _find_stateful_module(
+                modules, lambda: _compute_plain_gradient(run, modules, tokens)
+            )
+        if stateful_name:
+            _refuse_new_run(run, InputError(f"{prefix}: {_describe_state_change(stateful_name)}"))
+    modules.zero_grad()  # The next passes need that memory.
     if problem := find_history_problem(run, modules, torch.from_numpy(tokens).long()[None, :-1]):
         _refuse_new_run(run, InputError(f"{prefix}: {problem}; {_REQUIREMENTS}"))
     if problem := hook_problem or _find_parameter_bound(run, modules, tokens):
@@ -204,16 +211,21 @@ def _describe_modification(name: str) -> str:
     )
 
 
-def _find_stateful_module(
-    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
-) -> str | None:
-    """Repeat the call on `tokens`. The first one may have filled caches, or recorded statistics."""
+def _describe_state_change(name: str) -> str:
+    return (
+        f"each call changes a buffer or an attribute of the module {name}, "
+        "so every worker would have another value; stages must keep no state between calls"
+    )
+
+
+def _find_stateful_module(modules: nn.Sequential, repeat_call: Callable[[], object]) -> str | None:
+    """The first call may have filled caches, or recorded statistics."""
 
     def describe_states() -> dict[str, object]:
         return {name: _describe_state(module) for name, module in modules.named_modules()}
 
     expected = describe_states()
-    _compute_plain_loss(run, modules, tokens)
+    repeat_call()
     return next(
         (name for name, state in describe_states().items() if state != expected.get(name)), None
     )

@@ -1,4 +1,4 @@
-"""Exact tests that a custom model's logits depend on no earlier call and on no random number.
+"""Exact tests that a custom model's results depend on no earlier call and on no random number.
 
 The tolerances of custom_check.py hide a small effect, and its tokens lack most of the vocabulary.
 """
@@ -14,7 +14,7 @@ import torch
 from torch import Tensor, nn
 
 from burstmesh.config.run import Precision, RunConfig
-from burstmesh.model.pytorch.autograd_stage import use_call_modes
+from burstmesh.model.pytorch.autograd_stage import compute_gradients, use_call_modes
 from burstmesh.model.pytorch.factory_modules import hash_tensors
 
 _RANDOM_PASS_COUNT = 64
@@ -28,7 +28,7 @@ def find_history_problem(run: RunConfig, modules: nn.Sequential, ids: Tensor) ->
     for precision in dict.fromkeys(precisions):
         with suppress(Exception), use_call_modes(run, precision):
             if not _is_repeatable(modules, ids):
-                return "two passes of one sequence give different logits"
+                return "two passes of one sequence give different logits or gradients"
             if len(modules) > 1 and _is_first_stage_bypassed(run, modules, ids):
                 return "a later stage reads a tensor that stage 0 keeps, such as a mask"
             break
@@ -36,10 +36,12 @@ def find_history_problem(run: RunConfig, modules: nn.Sequential, ids: Tensor) ->
 
 
 def _is_repeatable(modules: nn.Sequential, ids: Tensor) -> bool:
-    _call_stages(modules, ids)  # It may fill a cache.
-    generator_states, expected = _get_generator_states(), _hash_logits(modules, ids)
-    pass_count = 1 if _get_generator_states() == generator_states else _RANDOM_PASS_COUNT
-    return all(_hash_logits(modules, ids) == expected for _ in range(pass_count))
+    _hash_results(modules, ids)  # It may fill a cache.
+    generator_states = _get_generator_states()
+    if _hash_results(modules, ids) != _hash_results(modules, ids):
+        return False
+    pass_count = 0 if _get_generator_states() == generator_states else _RANDOM_PASS_COUNT
+    return len({hash_tensors([_call_stages(modules, ids)]) for _ in range(pass_count)}) <= 1
 
 
 def _get_generator_states() -> bytes:
@@ -50,7 +52,7 @@ def _is_first_stage_bypassed(run: RunConfig, modules: nn.Sequential, ids: Tensor
     """Workers run the first stage for other sequences before they run the second for `ids`."""
     first_stage, *later_stages = modules
     boundary = _call_stages([first_stage], ids)
-    expected = _hash_logits(later_stages, boundary)
+    expected = _hash_results(later_stages, boundary)
     length, vocab_size = run.model.context_length, run.model.vocab_size
     old_tensors, digests = _select_tensors(gc.get_objects()), {hash_tensors([])}
     # The sequences have every id. They overlap, since a last separator changes no mask.
@@ -60,7 +62,7 @@ def _is_first_stage_bypassed(run: RunConfig, modules: nn.Sequential, ids: Tensor
             # That only saves passes of the later stages: most models keep nothing, or constants.
             if (digest := _hash_kept_tensors(first_stage, other_ids, old_tensors)) not in digests:
                 digests.add(digest)
-                if _hash_logits(later_stages, boundary) != expected:
+                if _hash_results(later_stages, boundary) != expected:
                     return True
     return False
 
@@ -84,8 +86,17 @@ def _select_tensors(objects: list[object]) -> list[Tensor]:
     return [item for item in objects if type(item) is Tensor and not item.is_inference()]
 
 
-def _hash_logits(stages: Iterable[nn.Module], values: Tensor) -> bytes:
-    return hash_tensors([_call_stages(stages, values)])
+def _hash_results(stages: Iterable[nn.Module], values: Tensor) -> list[bytes]:
+    """Hash each stage's output and gradients. An auxiliary loss shows only in the latter."""
+    digests = []
+    for stage in stages:
+        inputs = values.detach().requires_grad_(values.is_floating_point())
+        outputs = stage(inputs.clone()).float().contiguous()
+        variables = [item for item in (inputs, *stage.parameters()) if item.requires_grad]
+        values = outputs.detach().clone()
+        gradients = compute_gradients(outputs, variables, values.cos())
+        digests += [hash_tensors([item.clone()]) for item in (values, *gradients)]
+    return digests
 
 
 def _call_stages(stages: Iterable[nn.Module], values: Tensor) -> Tensor:
