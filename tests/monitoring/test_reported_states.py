@@ -258,6 +258,11 @@ def test_first_step_is_stalled_only_by_a_cause_that_needs_an_operator(cause):
     assert get_state_after_a_minute([], cause) == ("stalled" if cause else "training")
 
 
+def test_refused_spill_file_stalls_the_first_step_and_is_no_step_time(monkeypatch):
+    monkeypatch.setattr("burstmesh.monitoring.monitor.was_receiving_paused", lambda: True)
+    assert get_state_after_a_minute([]) == get_state_after_a_minute([100, 100]) == "stalled"
+
+
 def test_previous_stall_does_not_hide_the_next_one():
     assert get_state_after_a_minute([1, 1, 1, 1, 3600]) == "stalled"
     assert get_state_after_a_minute([1, 1, 1, 100, 100]) == "training"

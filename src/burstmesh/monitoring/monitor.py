@@ -167,6 +167,7 @@ class Monitor:
         if self._is_blocked():
             self._blocked_until = time.monotonic()
         is_waiting = self._lacks_voters_or_workers() or self._is_first_step_blocked()
+        is_waiting = is_waiting or was_receiving_paused()
         if self._node.is_finished:
             self._finished_until, is_waiting = time.monotonic(), True
         self._stall_timeout.record_sample(is_waiting, time.monotonic())
@@ -262,7 +263,7 @@ class Monitor:
     def _is_first_step_blocked(self) -> bool:
         """Return whether this process's first step has a cause that needs an operator."""
         node = self._node
-        has_error = node.disk.error or node.contribution.corpus_error
+        has_error = node.disk.error or node.contribution.corpus_error or was_receiving_paused()
         is_disputed = node.doubts.cross_check.list_disputed_kinds()
         has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
         return bool(has_cause) and self._latest_step is None
