@@ -107,3 +107,19 @@ def test_norm_of_a_tied_tensor_is_that_of_the_exact_gradient(max_exponent):
         norm = np.linalg.norm(exact)
         assert transition.update.gradient_norm == pytest.approx(norm, rel=1e-4)
         np.testing.assert_allclose(state.first_moment, 0.1 * exact / norm, atol=1e-5)
+
+
+def test_checksum_detects_a_wrong_addition_of_wide_sums(monkeypatch):
+    terms = quantize_shards(create_run(), create_gradients(2, 60))
+    checksum = sum(codec.summarize_packed(term, SIZE)[0] for term in terms)
+    expected, write_packed = codec.add_packed(terms, SIZE), codec.write_packed
+
+    def write_wrongly(size, write):
+        values = codec.unpack(write_packed(size, write), size) + 1
+        return write_packed(size, lambda output: codec.kernels.pack_values(output, values))
+
+    monkeypatch.setattr(codec, "write_packed", write_wrongly)
+    total = codec.add_packed(terms, SIZE)
+    assert has_checksum(expected, SIZE, checksum)
+    assert total != expected
+    assert not has_checksum(total, SIZE, checksum)

@@ -27,6 +27,8 @@ MAX_TERMS = 8
 
 CHECKSUM_MODULUS = 1 << 64
 
+_CHECKSUM_WEIGHTS = 1, 3
+"""Of a wide sum's even and odd digits."""
 _MALFORMED = -1
 _thread_state = threading.local()
 
@@ -147,32 +149,36 @@ def _summarize_wide(
         # The upper bound keeps the norm finite in float32.
         digit_exponents = np.minimum(total.get_offsets(parity) + base, 64).astype(np.int8)
         digit_checksum, digit_square_sum = summarize_packed(digits, size, digit_exponents)
-        checksum += digit_checksum * (1 + 2 * parity)
+        checksum += digit_checksum * _CHECKSUM_WEIGHTS[parity]
         square_sum += digit_square_sum
     return checksum % CHECKSUM_MODULUS, square_sum
 
 
 def _add_wide(terms: list[WideSum], size: int) -> Buffer:
+    """The dropped checksum must not derive from the result, or it would hide a wrong addition."""
     even_bits = max(term.even_bits for term in terms)
     levels = np.max([term.levels for term in terms], axis=0)
-    checksum = sum(_summarize_wide(term, size)[0] for term in terms)
-
-    def add_digits(parity: int) -> Buffer:
-        total: Buffer = b""
+    checksum = sum(term.dropped_checksum for term in terms)
+    digits: list[Buffer] = [b"", b""]
+    for parity in range(2):
         for term in terms:
-            is_kept = get_digit_indices(term.levels, parity) == get_digit_indices(levels, parity)
-            total = add_packed([total, _select_blocks(term.digits[parity], is_kept)], size)
-        return total
-
-    digits = add_digits(0), add_digits(1)
-    checksum -= _summarize_wide(WideSum(even_bits, levels, digits), size)[0]
-    return WideSum(even_bits, levels, digits, checksum % CHECKSUM_MODULUS).to_bytes()
+            if packed := term.digits[parity]:
+                check_packed(packed, size)
+                indices = get_digit_indices(term.levels, parity)
+                is_kept = indices == get_digit_indices(levels, parity)
+                dropped_checksum, _ = summarize_packed(_select_blocks(packed, ~is_kept), size)
+                checksum += dropped_checksum * _CHECKSUM_WEIGHTS[parity]
+                digits[parity] = add_packed([digits[parity], _select_blocks(packed, is_kept)], size)
+    total = WideSum(even_bits, levels, (digits[0], digits[1]), checksum % CHECKSUM_MODULUS)
+    return total.to_bytes()
 
 
 def _select_blocks(packed: Buffer, is_kept: NDArray[np.bool_]) -> Buffer:
     """Return `packed` with zeros in the other blocks."""
-    if not packed or is_kept.all():
+    if is_kept.all():
         return packed
+    if not is_kept.any():
+        return b""
     widths = np.frombuffer(packed, np.uint8, is_kept.size)
     planes = np.frombuffer(packed, np.uint64, offset=is_kept.size)
     return b"".join([(widths * is_kept).data, planes[is_kept.repeat(widths)].data])
