@@ -160,3 +160,27 @@ def test_stale_manifest_admits_no_edited_token_and_can_be_rebuilt(tmp_path, resu
             read_edited_block()
     path.unlink()
     open_corpus(resumed_run, path).streams[0].verify_files()
+
+
+@pytest.mark.parametrize("corrupt_count", [1, 2, 3])
+def test_corrupt_response_is_requested_again(tmp_path, corrupt_count):
+    np.save(path := tmp_path / "a.npy", tokens := generate_tokens(1000, 101))
+    corrupt_ranges = []
+
+    async def corrupt_response(request):
+        if len(corrupt_ranges) == corrupt_count:
+            return None
+        corrupt_ranges.append(span := request.http_range)
+        headers = {"Content-Range": f"bytes {span.start}-{span.stop - 1}/{path.stat().st_size}"}
+        return web.Response(status=206, body=bytes(span.stop - span.start), headers=headers)
+
+    with serve_directory(tmp_path) as server:
+        run = create_run(tmp_path, data={"files": [f"{server.url}/a.npy"]})
+        stream = open_corpus(run, tmp_path / "manifest.bin").streams[0]
+        server.intercept = corrupt_response
+        if corrupt_count < 3:
+            np.testing.assert_array_equal(stream.read_tokens(0, 17), tokens[:17])
+        else:
+            with pytest.raises(InputError, match=r"a\.npy does not match"):
+                stream.read_tokens(0, 17)
+    assert len(corrupt_ranges) == corrupt_count

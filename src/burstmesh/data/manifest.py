@@ -43,6 +43,8 @@ _HASH_BYTES = 8
 _SEGMENT_TOKENS = 128 * BLOCK_TOKENS
 _MIN_PARALLEL_BYTES = 2**31
 _LOCAL_SCAN_THREADS = 4
+_REMOTE_READ_ATTEMPTS = 3
+"""One corrupt response does not show that the server's file differs."""
 _ZERO_PROBE_STRIDE = 64
 """A sector of 512 bytes has two probed tokens, also of 32 bits."""
 _PAGE_BYTES = 2**15
@@ -187,8 +189,12 @@ class Manifest:
         array = self.entries[file_index].array
         first_block, first_offset = divmod(start, BLOCK_TOKENS)
         block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
-        content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
-        self.check_hashes(file_index, file, first_block, hash_blocks(content, array))
+        for _ in range(_REMOTE_READ_ATTEMPTS if file.filesystem else 1):
+            content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
+            if self.contains_hashes(file_index, first_block, hashes := hash_blocks(content, array)):
+                break
+        else:
+            self.check_hashes(file_index, file, first_block, hashes)
         return np.frombuffer(content, array.dtype, stop - start, first_offset * array.token_bytes)
 
     def hash_file(self, file_index: int) -> bytes:
