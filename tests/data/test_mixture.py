@@ -11,7 +11,7 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.data.mixture import Mixture, get_data_position
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.errors import InputError, UnavailableError
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli, write_run
 from tests.support.sources import SEQUENCE_COUNT, identify_rows, write_sources
 
 MODEL = {"vocab_size": 20_000}
@@ -203,3 +203,16 @@ def test_added_copy_of_a_training_file_is_refused(tmp_path, change, expected_mes
     np.save(tmp_path / "copy.npy", np.load(tmp_path / "a.npy"))
     with pytest.raises(InputError, match=expected_message):
         corpus.pin_amendments(run.amendments)
+
+
+def test_added_source_may_not_have_the_name_of_held_out_files(tmp_path):
+    write_sources(tmp_path)
+    path = write_run(tmp_path, model=MODEL, data={"files": ["a.npy"], "dtype": None})
+    amendment = (
+        '\n[[amendments]]\nfrom_step = 2\nevaluation.files = ["c.npy"]\n'
+        'data.sources = [{name = "evaluation-2", files = ["b.npy"], weight = 1}]\n'
+    )
+    path.write_text(path.read_text() + amendment)
+    options = ("--dir", tmp_path / "run", "--processes", 1, "--until-step", 2)
+    result = run_cli("reference", path, *options, expected_status=2)
+    assert "'evaluation-2' is also the name of an amendment's held-out files" in result.stderr

@@ -159,6 +159,11 @@ class Corpus:
         `committed` is the list of the committed `step`. Each added stream gets its digest, and a
         committed one its committed `files`. Only another name or other `files` replace its tokens.
         """
+        if names := _find_shared_names(amendments) - _find_shared_names(committed):
+            raise InputError(
+                f"data.sources: {min(names)!r} is also the name of an amendment's held-out files; "
+                "give the source another name"
+            )
         known = {stream.name: stream for stream in list_added_streams(committed)}
         effective = {s.name for s in list_added_streams(select_effective(committed, step))}
         new_streams: list[AddedStream] = []
@@ -393,3 +398,10 @@ def open_corpus(
             path.unlink(missing_ok=True)  # It would contradict the corrected corpus.
         raise
     return corpus
+
+
+def _find_shared_names(amendments: Amendments) -> set[str]:
+    """Added streams are located by name, so such a source would read the held-out files."""
+    streams = list_added_streams(amendments)
+    held_out_names = {stream.name for stream in streams if stream.is_held_out}
+    return held_out_names.intersection(stream.name for stream in streams if not stream.is_held_out)
