@@ -149,8 +149,9 @@ RAMP = [[900 - 10 * step, 97 + 10 * step, 3] for step in range(20)]
         (RAMP, 180),
         ([[100, step % 2] for step in range(60)], 40),
         (np.random.default_rng(0).lognormal(0, 2, (40, 12)).tolist(), 7),
+        ([[9966] + [33 * (index == step) for index in range(12)] for step in range(12)], 1024),
     ],
-    ids=["share below a half", "share above a half", "pauses", "random"],
+    ids=["share below a half", "share above a half", "pauses", "random", "replacements"],
 )
 def test_sources_keep_their_shares_across_amendments(tmp_path, weights, batch_size):
     run, counts = create_amended_run(tmp_path, weights, batch_size), np.zeros(len(weights[0]), int)
@@ -160,6 +161,18 @@ def test_sources_keep_their_shares_across_amendments(tmp_path, weights, batch_si
             assert index == counts[int(name)] and weights[step - 1][int(name)]
             counts[int(name)] += 1
         assert np.abs(counts - share).max() < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order of draws keeps the limit")
+def test_source_keeps_its_share_if_each_drawn_source_is_paused(tmp_path):
+    weights = [[1] * 12]
+    while sum(weights[-1]) > 1:
+        position = get_data_position(create_amended_run(tmp_path, weights, 1), len(weights))
+        drawn_index = int(position.locate_shard(0)[0])
+        weights.append(
+            [weight * (index != drawn_index) for index, weight in enumerate(weights[-1])]
+        )
+    assert sum(1 / sum(row) for row in weights[:-1]) < 2  # The last source has had no draw.
 
 
 def test_numerics_version_5_discards_the_remainders_at_an_amendment(tmp_path):

@@ -12,6 +12,14 @@ NEW_LENGTH = {
     "model": {"family": "llama"},
     "amendments": [{"from_step": 2, "model": {"context_length": 32}}],
 }
+SOURCES = [{"name": name, "files": [f"{name}.npy"], "weight": 1} for name in "ab"]
+NEW_MIXTURES = {
+    "data": {"files": None, "sources": SOURCES},
+    "amendments": [
+        {"from_step": step, "data": {"sources": [{"name": n, "weight": w} for n, w in weights]}}
+        for step, weights in ((2, [("a", 2), ("b", 1)]), (3, [("a", 3), ("b", 1)]))
+    ],
+}
 REMEDY = "run `burstmesh export`, and start a new run with that export as model.init_from"
 
 
@@ -23,6 +31,7 @@ REMEDY = "run `burstmesh export`, and start a new run with that export as model.
         (5, {"optimizer": MUON | {"gradient_delay": 0}}, "clipping factor"),
         (5, {"optimizer": MUON}, "clipping factor"),
         (5, NEW_LENGTH, "false targets"),
+        (5, NEW_MIXTURES, "starve a small source"),
         (4, {"amendments": [{"from_step": 2, "batch": {"sequences": 999}}]}, "larger batch"),
         (3, {}, "gradient spike"),
         (3, {"optimizer": {"eps": 1e-3}}, "eps = 0.001 inflates"),
@@ -42,6 +51,7 @@ def test_defect_is_named_only_in_its_version(tmp_path, caplog, version, settings
         {},
         {"optimizer": MUON | {"name": "adamw"}},
         {"optimizer": {"eps": 1e-3}},
+        NEW_MIXTURES | {"amendments": NEW_MIXTURES["amendments"][:1]},
         NEW_LENGTH | {"data": {"document_masking": True, "separator_token_id": 0}},
     ],
 )

@@ -174,7 +174,10 @@ def get_data_position(run: RunConfig, step: int) -> DataPosition:
         has_new_mixture = mixture != position.mixture._replace(remainders=())
         if (has_new_length or has_new_mixture) and run.numerics_version >= 6:
             remainders.update(position.mixture.compute_rounding_errors(position.draw_count))
-            mixture = mixture._replace(remainders=tuple(remainders[n] for n in mixture.names))
+            # The active sources share the opposite of the paused ones' remainders equally.
+            mean = sum(remainders[name] for name in mixture.names) // len(mixture.names)
+            centered_remainders = tuple(remainders[name] - mean for name in mixture.names)
+            mixture = mixture._replace(remainders=centered_remainders)
         if has_new_length:
             earlier_counts = (*position.earlier_counts, (length, position.count_sequences()))
             position = DataPosition(mixture, 0, Counter(), earlier_counts)

@@ -43,6 +43,9 @@ def _list_defects(run: RunConfig) -> Iterator[str]:
         yield "Muon only estimates the clipping factor of a step's direction"
     if len({s.model.context_length for s in all_settings}) > 1 and not run.data.document_masking:
         yield "a change of model.context_length gives false targets where sequences are joined"
+    mixtures = [(s.data.list_sources(), s.model.context_length) for s in all_settings]
+    if sum(old != new and len(old[0]) > 1 for old, new in pairwise(mixtures)) > 1:
+        yield "each new mixture rounds the sources' shares again, which can starve a small source"
     if run.precision != "full":
         counts = (settings.batch.sequences for settings in all_settings)
         if any(new >= _MIN_NOISY_BATCH_RATIO * old for old, new in pairwise(counts)):
