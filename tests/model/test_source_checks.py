@@ -65,7 +65,9 @@ def fill_cache_with_transformers(tmp_path):
     save_tokenizer(tmp_path / "source")
     (tmp_path / "source/tokenizer_config.json").write_text("{}")
     with serve_repository(tmp_path / "source", tmp_path / "cache") as environment:
-        environment = os.environ | environment | {"HF_HUB_OFFLINE": "0"}
+        # A mirror's timeout of decades overflows `epoll` if such a request opens a connection.
+        environment |= {"HF_HUB_OFFLINE": "0", "HF_HUB_ETAG_TIMEOUT": "600"}
+        environment = os.environ | environment
         subprocess.run([sys.executable, "-c", LOAD_MODEL], env=environment, check=True)
     path = write_run(tmp_path, model=HUB_MODEL)
     arguments = ("reference", path, *REFERENCE_OPTIONS, "--dir", tmp_path / "run")
