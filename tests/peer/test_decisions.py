@@ -21,8 +21,10 @@ from burstmesh.directory.approval_files import (
     load_amendment_approval,
     load_ledger,
 )
+from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import lock_directory
 from burstmesh.errors import InputError
+from burstmesh.monitoring.status import STARTING_SOCKET_NAME
 from burstmesh.net.credential import parse_token
 from burstmesh.net.identity import issue_worker_token, load_member_credential
 from burstmesh.net.revocation_file import load_revocations
@@ -143,6 +145,23 @@ def test_starting_peer_waits_for_a_command_but_not_for_a_running_peer(peer, monk
         monkeypatch.setattr(time, "sleep", lambda _: command_lock.close())
         with client.lock_peer_directory(peer.directory):
             pass
+
+
+def test_starting_peer_waits_for_a_slow_command_but_not_for_a_slow_start(
+    tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr(client, "COMMAND_LOCK_TIMEOUT_S", 1e-9)
+    with ExitStack() as other_lock:
+        other_lock.enter_context(lock_directory(tmp_path))
+        monkeypatch.setattr(time, "sleep", lambda _: other_lock.close())
+        with (
+            hold_socket(tmp_path / STARTING_SOCKET_NAME),
+            pytest.raises(InputError, match="is in use"),
+            client.lock_peer_directory(tmp_path),
+        ):
+            pass
+        with client.lock_peer_directory(tmp_path):
+            assert "waiting up to 300 s" in caplog.text
 
 
 @pytest.mark.parametrize("file_name", [LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME])

@@ -1,6 +1,7 @@
 """Passes a command's request to the running peer, or applies it under the directory's lock."""
 
 import contextlib
+import logging
 import socket
 import time
 from collections.abc import Iterator
@@ -11,10 +12,11 @@ import msgspec
 
 from burstmesh.config.approvals import AnyApproval
 from burstmesh.directory.approval_files import create_decision
-from burstmesh.directory.sockets import PeerNotRunningError, connect_socket
+from burstmesh.directory.sockets import PeerNotRunningError, connect_socket, read_held_socket
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory, retry_disk_operation
 from burstmesh.durable_files import sync_path
 from burstmesh.errors import InputError
+from burstmesh.monitoring.status import STARTING_SOCKET_NAME
 from burstmesh.peer.control.requests import (
     MAX_REQUEST_BYTES,
     SOCKET_NAME,
@@ -28,8 +30,10 @@ from burstmesh.peer.control.store import DecisionStore
 REQUEST_TIMEOUT_S = 300.0
 """A starting peer takes no request until it has restored its state."""
 COMMAND_LOCK_TIMEOUT_S = 15.0
-"""A command holds the lock for longest when it waits out the lease of an earlier boot."""
+"""After this, a peer that waits for the lock logs that, unless the holder is a starting peer."""
 RETRY_DELAY_S = 0.1
+
+logger = logging.getLogger(__name__)
 
 
 def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
@@ -64,15 +68,22 @@ def submit_approval(peer_directory: Path, approval: AnyApproval, is_joined: bool
 @contextlib.contextmanager
 def lock_peer_directory(peer_directory: Path) -> Iterator[None]:
     """Take the lock for a starting peer. Wait for a command, but not for a running peer."""
-    deadline = time.monotonic() + COMMAND_LOCK_TIMEOUT_S
+    started_at, is_logged = time.monotonic(), False
     with contextlib.ExitStack() as lock:
         while True:
             try:
                 retry_disk_operation(lambda: lock.enter_context(lock_directory(peer_directory)))
                 break
-            except DirectoryInUseError:
-                if time.monotonic() > deadline or _is_peer_running(peer_directory):
+            except DirectoryInUseError as error:
+                elapsed_s = time.monotonic() - started_at
+                if elapsed_s > REQUEST_TIMEOUT_S or _is_peer_running(peer_directory):
                     raise
+                if elapsed_s > COMMAND_LOCK_TIMEOUT_S:
+                    if read_held_socket(peer_directory / STARTING_SOCKET_NAME) is not None:
+                        raise
+                    if not is_logged:
+                        logger.warning("%s; waiting up to %.0f s", error, REQUEST_TIMEOUT_S)
+                    is_logged = True
             time.sleep(RETRY_DELAY_S)
         yield
 
