@@ -1,5 +1,7 @@
 """Forks of reference runs and of meshes of real processes, and the rescue of a diverged run."""
 
+import errno
+import os
 import re
 import shlex
 import shutil
@@ -10,8 +12,11 @@ import pytest
 
 from burstmesh.config.peer import StorageConfig
 from burstmesh.directory.divergence_report import find_healthy_step, format_fork_advice
+from burstmesh.directory.fork import fork_run
+from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.reference.trainer import run_reference
+from burstmesh.storage import reads
 from burstmesh.storage.reader import read_steps
 from tests.support.meshes import wait_until, write_reference
 from tests.support.runs import append_text, create_run, list_checksums, run_cli, write_run
@@ -78,6 +83,25 @@ def test_fork_of_a_reference_run_is_independent_of_its_parent(tmp_path):
     run_reference(run, tmp_path / "fork", 1)
     assert list_checksums(tmp_path / "fork") == expected
     run_cli("verify", tmp_path / "fork", "--recompute", 17)
+
+
+def test_unreadable_new_snapshot_is_an_input_error(tmp_path, monkeypatch):
+    run, parent = create_run(tmp_path, steps=16, model={"layers": 1}), tmp_path / "parent"
+    run_reference(run, parent, 1, 15)
+    pread = os.pread
+
+    def fail_partial_snapshots(descriptor, *arguments):
+        if "/partial-snapshot-" in os.readlink(f"/proc/self/fd/{descriptor}"):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return pread(descriptor, *arguments)
+
+    monkeypatch.setattr(os, "pread", fail_partial_snapshots)
+    monkeypatch.setattr(reads, "RETRY_DELAYS_S", ())
+    with pytest.raises(InputError, match="partial-snapshot-15 is unreadable"):
+        fork_run(parent, 15, tmp_path / "fork")
+    assert not (tmp_path / "fork").exists()
+    with pytest.raises(InputError, match="partial-snapshot-16 is unreadable"):
+        run_reference(run, parent, 1)
 
 
 def test_documented_commands_rescue_a_diverged_mesh(tmp_path, monkeypatch):

@@ -83,6 +83,7 @@ from burstmesh.storage.identity import claim_directory, read_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
+from burstmesh.storage.snapshots import CorruptSnapshotError
 from burstmesh.storage.votes import read_stored_vote_state
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
@@ -226,7 +227,7 @@ def fork_run(
                     )
                 else:  # Its peer may lack the base model, which this has the hash of.
                     claim_directory(data, identity)
-            except WriteError as error:
+            except (WriteError, CorruptSnapshotError) as error:
                 raise InputError(str(error)) from None
             sync_path(directory)
         # The keys come last, so that a process that is killed during the long writes leaves none.

@@ -31,7 +31,7 @@ from burstmesh.storage.fork_tag import IDENTITY_NAME
 from burstmesh.storage.log import FILE_NAME
 from burstmesh.storage.log_entries import LogEntry, get_record_hash
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StepSummary, find_data, summarize_step
-from burstmesh.storage.snapshots import SnapshotHeader
+from burstmesh.storage.snapshots import CorruptSnapshotError, SnapshotHeader
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, Store
 from burstmesh.training.loss_guard import LossGuard
 from burstmesh.training.record import ChainHead, StepRecord, hash_bytes, hash_record
@@ -106,7 +106,7 @@ def run_reference(
                     store.snapshots.write_state(trainer.state)
                     store.snapshots.finish(header)
                     snapshot_step = entry.record.step
-        except WriteError as error:
+        except (WriteError, CorruptSnapshotError) as error:
             raise InputError(str(error)) from None
         except DivergenceError as error:
             advice = format_fork_advice(directory, amendments=amendments)

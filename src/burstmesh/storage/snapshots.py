@@ -249,7 +249,9 @@ class SnapshotFiles:
         self._failed_steps.discard(step)
         if self.find_invalid_chunks(header, PARTIAL_PREFIX):
             self.remove_unreadable_partial(step)
-            raise CorruptSnapshotError(f"{partial_name} differs from the committed state")
+            raise CorruptSnapshotError(
+                f"{directory}/{partial_name} is unreadable, or differs from the committed state"
+            )
         if self._is_permanent_step(step):
             self.mark_permanent(step)
         directory.rename(partial_name, name)
