@@ -1,10 +1,12 @@
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, PoolReport, ShardAssignment
-from burstmesh.monitoring.step_metrics import read_step_metrics
+from burstmesh.monitoring.step_metrics import METRICS_FILE_NAME, read_step_metrics
 from burstmesh.monitoring.work_ledger import WorkLedger, count_credited_shards
 from burstmesh.pool.usage import CoreTime, PoolUsage
 from tests.support.runs import create_run, read_log, run_cli
@@ -74,6 +76,14 @@ def test_the_work_of_each_lab_survives_a_restart(tmp_path):
         assert 0 < gb_seconds <= duration_s + 0.1
         row = next(row for row in rows if row[0] == name)
         assert (int(row[1]), float(row[3])) == (shard_count, pytest.approx(gb_seconds, abs=0.51))
+
+    ledger, steps = WorkLedger(0), read_step_metrics(directory)
+    ledger.sample_workers({"peer-0": Heartbeat()}, 1)
+    steps[0] = replace(steps[0], labs=ledger.close_step(None, steps[0].shard_count, {}))
+    assert steps[0].labs  # Those of a fetched step.
+    (directory / METRICS_FILE_NAME).write_bytes(msgspec.json.Encoder().encode_lines(steps))
+    assert read_log(directory)[0]["labs"] == {}
+    assert "the 11 steps that this peer saw" in run_cli("report", directory).stdout
 
 
 @pytest.mark.parametrize(("reported_count", "expected_useful_s"), [(2, 0), (0, 8)])

@@ -88,6 +88,11 @@ class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
     def tokens_per_second(self) -> float:
         return self.tokens / max(self.duration_s, 1e-6)
 
+    @property
+    def credited_labs(self) -> dict[str, LabWork]:
+        """Empty for a step that this peer fetched without its plan, so that no lab has a shard."""
+        return self.labs if any(work.shard_count for work in self.labs.values()) else {}
+
 
 def compute_goodput(steps: Iterable[StepMetrics]) -> float | None:
     """Return the tokens a second of those of `steps` that were timed."""

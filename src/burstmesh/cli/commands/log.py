@@ -27,7 +27,7 @@ def print_log(
     steps = read_steps(directory)
     last_pools = find_last_pools([metrics[s.checksum] for s in steps if s.checksum in metrics])
     for summary in steps:
-        labs = metrics[summary.checksum].labs if summary.checksum in metrics else {}
+        labs = metrics[summary.checksum].credited_labs if summary.checksum in metrics else {}
         fields = msgspec.structs.asdict(summary) | {
             "labs": labs,
             "last_pool": last_pools.get(summary.step),

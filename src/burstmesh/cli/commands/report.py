@@ -56,7 +56,7 @@ def write_report(
         summary += f", {sum(tokens for _, tokens, _ in durations) / duration_s:,.0f} tokens/s"
 
     print(summary)
-    if work := [m for step in steps if (m := by_checksum.get(step.checksum)) and m.labs]:
+    if work := [m for step in steps if (m := by_checksum.get(step.checksum)) and m.credited_labs]:
         print(format_work_table(work))
     if last_pools := find_last_pools(work):
         print(format_delay_tables(last_pools.values()))
