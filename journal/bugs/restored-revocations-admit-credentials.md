@@ -11,12 +11,15 @@
 | Rejected, on paper | Why |
 |---|---|
 | The later generation wins, by its time alone | A clock that was ahead undoes a `--revoke-all` after a restore |
-| The peer writes the merge to the file | That write races with a command's |
 | Refuse the waiting workers, or withhold only their `Setup` | A pilot counts both as its workers' failures |
 | Wait for a majority after every start | A mere restart would cost pilots their timeout |
 
 - **Cost:** at a first start, and after a reboot or a move, pilots find the peer unreachable until it reaches a majority, plus up to about a
   second, its polling interval. The ledger holds each lab's list. Speed is not measured.
 - **Open:** a revocation that no other member holds is lost by a restore together with a reboot or a move: that of a lone member, or one made while
-  the peer reached no majority. No copy exists then. Refusing every credential after each reboot would strand all pilots.
+  the peer reached no majority. No copy exists then.
+- **Why no peer can fix that:** a stopped lone member's directory is copied. In history 1 the copy is a move, and starts on a new machine. In history 2
+  the original runs on, revokes a credential and is lost, and the copy then starts on that machine. Every file, `/dev/shm` and the pilot's
+  handshake are equal. The first is ordinary use, and must admit the pilot; the second must refuse it. A disk that is rolled back during a reboot
+  equals a plain reboot in the same way, inodes and file times included.
 - **Test:** `tests/peer/test_restored_revocations.py`, with a strict xfail for the open case, and `tests/peer/test_random_access.py`.

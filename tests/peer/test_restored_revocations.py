@@ -54,6 +54,10 @@ def test_rebooted_member_admits_workers_only_with_the_members_copy(
     b.start()
     wait_for_status(b, bool)
     assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
+    copies = RevocationCopies(directory).list_copies(load_ledger(directory))
+    expected = load_revocations(directory, copies=copies)
+    assert expected != load_revocations(backup)
+    wait_until(lambda: load_revocations(directory) == expected)  # 4aa466f6 reads only the file.
     assert dial_pool(a, issue_credential(directory, tmp_path / "later")) == "admitted"
 
 

@@ -134,6 +134,8 @@ class Peer:
                 while True:
                     decisions.report_lapse(opened.own_member)
                     self._reload_decisions()
+                    if not control.lock.locked():
+                        self._revocations.save_merged_file(decisions.write_file)
                     self._workers.update_pilots(node, pool)
                     if node.retention.is_idle and opened.budget.poll_disk_shortage():
                         node.retention.free_space()

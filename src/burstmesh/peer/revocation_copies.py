@@ -1,10 +1,11 @@
 """The copies of revocations.json that a restore leaves alone: in /dev/shm, and at the members.
 
-The revocations in effect are the merge of the file and both copies, so the peer never writes the
-file. The members' copy is an entry of the approval ledger, which they store unread.
+The revocations in effect are the merge of the file and both copies. The members' copy is an entry
+of the approval ledger, which they store unread.
 """
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
@@ -14,7 +15,11 @@ from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.credential import Revocations
-from burstmesh.net.revocation_file import build_revocations, merge_revocations
+from burstmesh.net.revocation_file import (
+    REVOCATIONS_FILE_NAME,
+    build_revocations,
+    merge_revocations,
+)
 from burstmesh.peer.vote_digest import (
     create_digest_directory,
     find_digest_directory,
@@ -71,12 +76,13 @@ class RevocationReplica:
         self.is_merged = copies.is_merged and node.consensus.state.is_recovered
         """False while the members may hold a revocation that `update_copies` has not returned."""
         self._copies, self._node = copies, node
+        self._content = self._saved_content = b""
 
     def update_copies(self) -> Revocations:
         """Return the revocations in effect. Raise InputError if their file is unreadable."""
         copies, ledger = self._copies, self._node.ledger
-        known = copies.list_copies(ledger.approvals)
-        content = merge_revocations(copies.directory, known)
+        known, self._content = copies.list_copies(ledger.approvals), b""
+        content = self._content = merge_revocations(copies.directory, known)
         revocations = build_revocations(copies.directory, content, copies.fork_id)
         self.is_merged |= ledger.is_current
         if find_digest_directory(copies.directory):  # Otherwise the vote file creates it soon.
@@ -88,3 +94,15 @@ class RevocationReplica:
             copy = EvidenceCopy(sequence=sequence, content=content)
             ledger.add_approvals(ApprovalSet(hosts={copies.ledger_key: copy}))
         return revocations
+
+    def save_merged_file(self, write_file: Callable[[Path, bytes], None]) -> None:
+        """Add the copies' entries to the file, which is all that commit 4aa466f6 reads.
+
+        Call this right after `update_copies`, and only while no request's write is queued.
+        """
+        directory = self._copies.directory
+        if self._content not in (b"", self._saved_content):
+            with contextlib.suppress(InputError):  # The next `update_copies` reports it.
+                if merge_revocations(directory, ()) != self._content:
+                    write_file(directory / REVOCATIONS_FILE_NAME, self._content)
+                self._saved_content = self._content
