@@ -113,3 +113,34 @@ def test_rebooted_lab_completes_a_majority_only_if_it_stages_again_but_follows_o
     assert list(second.upgrader.get_offers()) == [second.name]
     (rebooted if is_repeated else third).stage_upgrade(upgrade)
     assert simulation.world.run_until(lambda: rebooted.version == second.version == "1", 30)
+
+
+def require_step_after_reboot_during_upgrade(member_count):
+    simulation, peers = start_simulation(member_count, step_count=1000)
+    approvers = peers[: member_count // 2 + 1]
+    simulation.upgrades.start_upgrade(approvers, 2)
+    simulation.world.run_until(lambda: sum(peer.version == "0" for peer in approvers) == 1, 30)
+    (rebooted,) = [peer for peer in approvers if peer.version == "0"]
+    rebooted.stop(loses_power=True)
+    rebooted.start()
+    simulation.require_step(
+        "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
+    )
+
+
+@pytest.mark.parametrize("member_count", [2, 4, 6])
+def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(member_count):
+    require_step_after_reboot_during_upgrade(member_count)
+
+
+def test_backup_from_before_a_reverted_upgrade_does_not_follow_half_of_the_members():
+    simulation, (restored, other) = start_simulation(2)
+    simulation.upgrades.start_upgrade([restored, other], 2)
+    backup = restored.upgrade_file, restored.approvals, restored.ready_sequence
+    assert simulation.world.run_until(lambda: restored.version == other.version == "1", 30)
+    restored.stop()
+    restored.stage_upgrade(None)
+    restored.install_version("0")
+    restored.upgrade_file, restored.approvals, restored.ready_sequence = backup
+    restored.start()
+    assert not simulation.world.run_until(lambda: restored.version == "1", 30)
