@@ -14,6 +14,7 @@ from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
     Member,
     load_fork_id,
+    load_founders_id,
     load_members,
     load_membership_step,
 )
@@ -99,7 +100,10 @@ class LinkProbe:
         founders_path = checks.directory / FOUNDERS_FILE_NAME
         identity = RunIdentity(identity_fields, checks.run, load_fork_id(founders_path))
         self._protocol = build_mesh_protocol(
-            identity, load_members(founders_path), checks.engine.layout
+            identity,
+            load_members(founders_path),
+            checks.engine.layout,
+            load_founders_id(founders_path),
         )
         self._others = [member for member in checks.members if member != checks.own_member]
         self._routes: dict[str, str | None] = {}

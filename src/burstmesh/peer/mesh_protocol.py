@@ -31,12 +31,15 @@ def _shorten_field(value: str) -> str:
     return f"{len(value)} characters with the digest {hash_bytes(value.encode()).hex()}"
 
 
-def build_mesh_protocol(identity: RunIdentity, founders: Members, layout: Layout) -> WireProtocol:
+def build_mesh_protocol(
+    identity: RunIdentity, founders: Members, layout: Layout, founders_id: str = ""
+) -> WireProtocol:
+    """`founders_id` is that of founders.toml, since an earlier release's `identity` lacks one."""
     fields = {
         "mesh_protocol_version": str(MESH_PROTOCOL_VERSION),
         **{key: _shorten_field(value) for key, value in identity.fields.items()},
         "fork_id": identity.fork_id,
-        FOUNDERS_FILE_NAME: hash_founders(founders).hex(),
+        FOUNDERS_FILE_NAME: hash_founders(founders).hex() + founders_id,
     }
     largest_chunk_bytes = max(list_chunk_bytes(identity.run, layout))
     return WireProtocol(

@@ -10,8 +10,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
     Member,
     format_address,
+    load_founders_id,
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config
@@ -85,7 +87,8 @@ class Peer:
         runtime.event_listeners.append(recorder.record_event)
         network = self._open_network()
         transport = network.transport
-        protocol = build_mesh_protocol(stored.identity, opened.founders, opened.layout)
+        founders_id = load_founders_id(directory / FOUNDERS_FILE_NAME)
+        protocol = build_mesh_protocol(stored.identity, opened.founders, opened.layout, founders_id)
         core = self._create_core()
         node, pool = core.node, core.pool
         self._revocations = RevocationReplica(self._revocation_copies, node)
