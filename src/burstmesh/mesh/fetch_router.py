@@ -3,6 +3,7 @@
 from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.messages import FetchReply, FetchReport, ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
+from burstmesh.mesh.replication.head_comparison import HEAD_HASH_BYTES, HeadComparison
 from burstmesh.mesh.replication.lone_history import check_fetched_records, is_log_in_doubt
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.repair import decode_records
@@ -14,6 +15,7 @@ class FetchRouter:
     def __init__(
         self, context: MeshContext, retention: Retention, manifests: ManifestDownloader
     ) -> None:
+        self.head_comparison = HeadComparison(context)
         self._context = context
         self._retention = retention
         self._manifests = manifests
@@ -32,7 +34,8 @@ class FetchRouter:
 
     def handle_fetch(self, sender: str, key: ItemKey) -> None:
         context = self._context
-        if is_log_in_doubt(context.membership) and sender != context.settings.name:
+        is_in_doubt = is_log_in_doubt(context.membership) and sender != context.settings.name
+        if is_in_doubt or self.head_comparison.is_fetch_refused(sender):
             context.neighbors.send(sender, FetchReply(key, is_found=False))
         else:
             self._server.handle_fetch(sender, key)
@@ -50,6 +53,7 @@ class FetchRouter:
         self._context.catch_up.log_exchange.handle_link_close(name)
         self._manifests.fetcher.cancel_requests(name)
         self._server.handle_link_close(name)
+        self.head_comparison.handle_link_close(name)
 
     def build_report(self) -> FetchReport:
         retention, is_served = self._retention, not is_log_in_doubt(self._context.membership)
@@ -60,4 +64,5 @@ class FetchRouter:
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
             logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
+            head_hash=self._context.replica.head.record_hash[:HEAD_HASH_BYTES],
         )

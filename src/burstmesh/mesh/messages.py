@@ -320,6 +320,8 @@ class FetchReport(_Report, frozen=True):
     """The distinct items that this process has fetched since its last commit."""
     logged_step: int = 0
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
+    head_hash: bytes = b""
+    """A prefix of the record hash of the heartbeat's `committed_step`."""
 
 
 class ApprovalReport(_Report, frozen=True):

@@ -245,6 +245,7 @@ class MeshNode:
         previous = self.neighbors.reachable.get(sender)
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
+        self._fetches.head_comparison.handle_heartbeat(sender, heartbeat)
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
         self.ledger.handle_heartbeat(sender, heartbeat)
         has_announcements = self.members.merge_announcements(heartbeat)

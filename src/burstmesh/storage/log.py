@@ -193,12 +193,15 @@ class RecordLog:
                 known_hash = known and get_record_hash(known.record)
                 is_consistent = known_hash in (None, get_record_hash(record))
             if not is_consistent:
-                raise InputError(
-                    f"the committed record of step {record.step} contradicts the log of "
-                    f"{self._directory}, so the history has split, as it can after a majority was "
-                    "restored from backups; compare the members' directories with `burstmesh "
-                    "verify`, and move this data directory away to follow the other members"
-                )
+                raise InputError(self.describe_contradiction(record.step))
+
+    def describe_contradiction(self, step: int) -> str:
+        return (
+            f"the committed record of step {step} contradicts the log of "
+            f"{self._directory}, so the history has split, as it can after a majority was "
+            "restored from backups; compare the members' directories with `burstmesh "
+            "verify`, and move this data directory away to follow the other members"
+        )
 
     def repair_entries(self, entries: Iterable[LogEntry], is_committed: bool) -> None:
         """Log those of `entries` that replace a damaged or abbreviated one. `held_step` stays.

@@ -1,0 +1,43 @@
+"""A peer with the right key but another history changes nothing in a mesh of real processes."""
+
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_founders_id
+from burstmesh.local.mesh import LocalPeer
+from tests.peer.test_approvals import approve_rate, copy_directory, create_mesh
+from tests.support.meshes import run_peers, wait_until
+
+
+def test_member_with_an_abandoned_history_exits_and_the_majority_stays(tmp_path):
+    *majority, stale = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    for step in (2, 5, 7):
+        with run_peers(peers, until_step=step):
+            pass
+        for peer in peers:
+            copy_directory(peer.directory, tmp_path / f"backup-{peer.name}-{step}")
+    for peer in peers:
+        copy_directory(tmp_path / f"backup-{peer.name}-2", peer.directory)
+        approve_rate(peer, 4)
+    with run_peers(peers, until_step=5):
+        pass
+    # Without workers, they stay behind the longer history.
+    majority = [LocalPeer(peer.directory, [], ["--workers", "0"]) for peer in majority]
+    with run_peers([], until_step=7, other_peers=majority):
+        wait_until(lambda: all(peer.has_step(5) for peer in majority))
+        for step in (5, 7):
+            copy_directory(tmp_path / f"backup-{stale.name}-{step}", stale.directory)
+            with run_peers([], until_step=7, other_peers=[stale]):
+                wait_until(lambda: stale.process.poll() is not None)
+                assert stale.wait_for_exit() == 2
+            assert "step 5 contradicts the log" in stale.read_output()
+            assert all(peer.has_step(5) for peer in majority)
+
+
+def test_peers_with_equal_keys_and_another_founders_id_link_only_with_one_file(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    text = (path := second.directory / FOUNDERS_FILE_NAME).read_text()
+    path.write_text(text.replace(load_founders_id(path), 16 * "0"))
+    with run_peers([], until_step=1, other_peers=peers):
+        wait_until(lambda: all((peer.directory / "peer.log").exists() for peer in peers))
+        wait_until(lambda: "founders.toml differs" in first.read_output() + second.read_output())
+    path.write_text(text)
+    with run_peers(peers, until_step=1):
+        pass
