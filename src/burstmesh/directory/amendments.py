@@ -47,7 +47,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.reader import find_data, find_log_truncation, merge_lone_vote, open_log_view
+from burstmesh.storage.reader import find_data, find_lost_log_end, merge_lone_vote, open_log_view
 from burstmesh.storage.votes import VoteFile
 
 logger = logging.getLogger(__name__)
@@ -99,15 +99,11 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
 
 def check_latest_amendments(peer_directory: Path) -> None:
     """Raise InputError if the log has lost its last steps, which may have changed the list."""
-    if found := find_data(peer_directory):
-        log = RecordLog(view := open_log_view(peer_directory), found[1].fingerprint)
-        merge_lone_vote(view, log)
-        # A later snapshot may be left over beside a restored backup, so none counts.
-        if defect := find_log_truncation(peer_directory, view, log, lambda step: True):
-            raise InputError(
-                f"{peer_directory}: {defect}; later steps may have changed the amendments, so run "
-                "its peer until it has caught up"
-            )
+    if defect := find_lost_log_end(peer_directory):
+        raise InputError(
+            f"{peer_directory}: {defect}; later steps may have changed the amendments, so run "
+            "its peer until it has caught up"
+        )
 
 
 def read_ending_list(path: Path, history: AmendmentHistory) -> Amendments | None:

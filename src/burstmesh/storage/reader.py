@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -334,17 +335,30 @@ def read_steps(path: Path) -> list[StepSummary]:
     return StepReader(path).read_new_steps()
 
 
+def _is_foreign_snapshot(path: Path, step: int) -> bool:
+    """Only this needs the layout, for which a custom model has to be built."""
+    with contextlib.suppress(InputError):
+        return StoredRun(path).store.is_foreign_snapshot(step)
+    return False
+
+
+def find_lost_log_end(path: Path) -> str | None:
+    """Describe why the log under `path` may end before the step from which its peer resumes."""
+    if not (found := find_data(path, is_strict=True)):
+        return None
+    log = RecordLog(view := DirectoryView(found[0].path), found[1].fingerprint)
+    merge_lone_vote(view, log)
+    # A member of several ignores a later snapshot that is left over beside a restored backup.
+    is_lone = _is_lone_member(view, log)
+    return find_log_truncation(
+        path, view, log, lambda step: not is_lone or _is_foreign_snapshot(path, step)
+    )
+
+
 def check_log(path: Path) -> None:
     """Raise InputError if the log under `path` lacks a step that it has held."""
-
-    def is_foreign_snapshot(step: int) -> bool:
-        """Only this needs the layout, for which a custom model has to be built."""
-        with contextlib.suppress(InputError):
-            return StoredRun(path).store.is_foreign_snapshot(step)
-        return False
-
     if found := find_data(path, is_strict=True):
         view = DirectoryView(found[0].path)
         log = RecordLog(view, found[1].fingerprint)
-        if defect := find_log_defect(path, view, log, is_foreign_snapshot):
+        if defect := find_log_defect(path, view, log, partial(_is_foreign_snapshot, path)):
             raise InputError(f"{path}: {defect}")
