@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus import decision
+from burstmesh.mesh.replication.log_exchange import LogExchange
 from burstmesh.storage.log_entries import LogEntry, StoredData, abbreviate_record
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.training.record import hash_record
@@ -67,6 +68,14 @@ def test_restored_mesh_that_cannot_reproduce_an_abbreviated_record_names_a_fork(
         assert isinstance(error, LostStepError)
         assert f"fork PEER_DIR --step {rebuilt_steps[-1] - 1} " in str(error)
     assert all(open_store(simulation, peer).log.read_record(rebuilt_steps[-1]) for peer in peers)
+
+
+def test_holders_of_a_record_do_not_exit_while_a_member_lacks_it(monkeypatch):
+    monkeypatch.setattr(LogExchange, "handle_reply", lambda *_: None)  # No member copies it.
+    simulation, peers, rebuilt_steps = restore_peers(monkeypatch, holder_count=2)
+    simulation.world.run_until(lambda: False, 2 * decision.LOST_STEP_TIMEOUT_S)
+    assert rebuilt_steps and all(peer.node for peer in peers)
+    assert not open_store(simulation, peers[2]).log.read_record(rebuilt_steps[-1])
 
 
 def test_restored_members_wait_for_an_unreachable_one(monkeypatch):
