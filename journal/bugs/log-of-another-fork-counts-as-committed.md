@@ -17,3 +17,6 @@
 - **Open:** a directory of format 4 accepts another fork's files that an earlier release wrote. Those hold nothing that
   names their fork. Recording the last untagged step at an upgrade would catch the longer logs among them, but would end the return to
   4aa466f6; that was not built. `fork` gives a run format 5. `test_file_of_a_forks_parent_is_refused[untagged-4-*]` is expected to fail.
+- **Why no reader can tell:** a fork from step 16 computes its parent's records up to step 20, bit for bit, unless it is amended. In history 1 it has done so, and
+  a live backup has its log of step 20 beside its state of step 16. In history 2 the parent's log was copied into it after step 16. The two directories differ only in the
+  entries' times, which nothing else records. History 1 is an ordinary restore, and must keep those steps. The same holds for a vote, a snapshot, and a second mesh of one run.toml.

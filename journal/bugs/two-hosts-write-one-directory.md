@@ -19,5 +19,8 @@
   A start that has no room for an empty file, and nothing to remove, now waits.
 - **Failed attempt:** failing every sync too kept a start on a tmpfs without free inodes from removing anything, since it syncs its
   snapshot's name first. A sync now fails only after a write: `test_start_without_a_lease_file_frees_the_disk`.
-- **Still open:** the write of a holder that is paused inside it. The next holder would have to replace `data/` and every file that is written
-  in place with a copy, atomically across a crash; that was not built. `test_holder_that_is_paused_inside_a_write_changes_no_file_of_the_next` is expected to fail.
+- **Still open:** the write of a holder that is paused inside it. The next holder cannot tell such a holder from a dead one, whose
+  directory it must take over. `test_holder_that_is_paused_inside_a_write_changes_no_file_of_the_next` is expected to fail.
+- **Failed attempt:** a takeover that replaces each file in `data/` with a copy passed that test, whose pause follows the `open`. With the pause between the lease's
+  check and the `open`, the write still landed. Renames and removals go by name too. Only a new `data/` directory for each takeover would stop those, and not the
+  writes to the files beside it; that was not built.

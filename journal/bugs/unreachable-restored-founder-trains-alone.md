@@ -26,5 +26,7 @@ format but left `members.toml` lone, so that the next reboot removed all evidenc
 identity skipped the check; it now needs a current vote digest too.
 
 **Still open.** If a copy of the directory grew on another machine while the first machine kept running, the original's vote digest is still current, and it
-trains alone until a member reaches it. Refusing every lone directory of those formats would end that, at the cost of a `fork` for each. That was not tried.
+trains alone until a member reaches it. No peer can see that. In history 1, the lone member stops and is upgraded in place. In history 2 its directory
+is read in between, and the copy grows elsewhere. Reading changes no file, digest or packet of the original. History 1 is the ordinary upgrade, and must
+resume the same run; history 2 must not.
 `test_lone_directory_whose_copy_has_grown_on_another_machine_is_refused` is expected to fail.
