@@ -11,7 +11,7 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.data.mixture import Mixture, get_data_position
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
 from burstmesh.errors import InputError, UnavailableError
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli, write_run
 from tests.support.sources import SEQUENCE_COUNT, identify_rows, write_sources
 
 MODEL = {"vocab_size": 20_000}
@@ -149,8 +149,9 @@ RAMP = [[900 - 10 * step, 97 + 10 * step, 3] for step in range(20)]
         (RAMP, 180),
         ([[100, step % 2] for step in range(60)], 40),
         (np.random.default_rng(0).lognormal(0, 2, (40, 12)).tolist(), 7),
+        ([[9966] + [33 * (index == step) for index in range(12)] for step in range(12)], 1024),
     ],
-    ids=["share below a half", "share above a half", "pauses", "random"],
+    ids=["share below a half", "share above a half", "pauses", "random", "replacements"],
 )
 def test_sources_keep_their_shares_across_amendments(tmp_path, weights, batch_size):
     run, counts = create_amended_run(tmp_path, weights, batch_size), np.zeros(len(weights[0]), int)
@@ -160,6 +161,18 @@ def test_sources_keep_their_shares_across_amendments(tmp_path, weights, batch_si
             assert index == counts[int(name)] and weights[step - 1][int(name)]
             counts[int(name)] += 1
         assert np.abs(counts - share).max() < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order of draws keeps the limit")
+def test_source_keeps_its_share_if_each_drawn_source_is_paused(tmp_path):
+    weights = [[1] * 12]
+    while sum(weights[-1]) > 1:
+        position = get_data_position(create_amended_run(tmp_path, weights, 1), len(weights))
+        drawn_index = int(position.locate_shard(0)[0])
+        weights.append(
+            [weight * (index != drawn_index) for index, weight in enumerate(weights[-1])]
+        )
+    assert sum(1 / sum(row) for row in weights[:-1]) < 2  # The last source has had no draw.
 
 
 def test_numerics_version_5_discards_the_remainders_at_an_amendment(tmp_path):
@@ -203,3 +216,16 @@ def test_added_copy_of_a_training_file_is_refused(tmp_path, change, expected_mes
     np.save(tmp_path / "copy.npy", np.load(tmp_path / "a.npy"))
     with pytest.raises(InputError, match=expected_message):
         corpus.pin_amendments(run.amendments)
+
+
+def test_added_source_may_not_have_the_name_of_held_out_files(tmp_path):
+    write_sources(tmp_path)
+    path = write_run(tmp_path, model=MODEL, data={"files": ["a.npy"], "dtype": None})
+    amendment = (
+        '\n[[amendments]]\nfrom_step = 2\nevaluation.files = ["c.npy"]\n'
+        'data.sources = [{name = "evaluation-2", files = ["b.npy"], weight = 1}]\n'
+    )
+    path.write_text(path.read_text() + amendment)
+    options = ("--dir", tmp_path / "run", "--processes", 1, "--until-step", 2)
+    result = run_cli("reference", path, *options, expected_status=2)
+    assert "'evaluation-2' is also the name of an amendment's held-out files" in result.stderr
