@@ -48,7 +48,12 @@ class HeadComparison:
         """Return whether a reply would end `requester`, although it may belong to a majority."""
         if not self._contradictions.get(requester):
             return False
-        names, reachable = self._context.membership.names, self._context.neighbors.reachable
+        membership, neighbors = self._context.membership, self._context.neighbors
+        heartbeat = neighbors.received.get(requester)
+        # A former lone member that has trained apart learns that only from a fetched record.
+        if heartbeat and heartbeat.membership.step < membership.step:
+            return False
+        names, reachable = membership.names, neighbors.reachable
         other_count = sum(
             self._contradictions.get(name) or name not in reachable
             for name in names
