@@ -6,7 +6,7 @@
 - **Fix.** A term also has its median shard's norm, without the shards that are 0, and only those set the limit. If the sum exceeds what its shards can add
   up to, it is rounding noise or wrong, and its share for one shard replaces that median.
 - **Regression,** found by an independent tester (a model). With a tenth of the answers 25 times longer than the rest, nearly every task was an outlier, and steps took three
-  times as long. A loss is now [a mean per target](long-answers-raise-the-outlier-limit.md).
+  times as long. That cost [remains](long-answers-make-healthy-tasks-outliers.md).
 - **Limit.** The reference is the median of the tasks' medians.
 - **Cost.** 4 bytes a term. With tasks of 64 shards of
   English text, 60 steps of a tiny GPT-2 had 3 audits and 6 holds, and those of a tiny Llama 2 and 0; a first step has up to 2 audits.
