@@ -1,5 +1,6 @@
 """Corpora behind URLs: object stores, repeated reads, outages and credentials."""
 
+import ctypes
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -92,6 +93,35 @@ def test_revised_plan_fetches_only_new_shards(tmp_path: Path) -> None:
             rows = remote.read_shards(step, shards)
             np.testing.assert_array_equal(rows, local.read_shards(step, shards))
             assert server.range_request_count == expected_request_count
+
+
+def test_cached_row_that_changes_in_memory_is_fetched_again(tmp_path: Path) -> None:
+    write_run(tmp_path)
+    with serve_directory(tmp_path) as server:
+        run = create_run(tmp_path, data={"files": [f"{server.url}/corpus/train-1.bin"]})
+        corpus = open_corpus(run, tmp_path / "manifest.bin")
+        expected_rows = corpus.read_shards(1, range(4))
+        row, _ = next(iter(corpus._fetched_rows[1].values()))
+        row[1] ^= 1
+        server.range_request_count = 0
+        for _ in range(2):
+            np.testing.assert_array_equal(corpus.read_shards(1, range(4)), expected_rows)
+        assert server.range_request_count == 1
+
+
+def test_cached_loss_weight_that_changes_in_memory_is_computed_again(tmp_path, monkeypatch) -> None:
+    corpus = open_corpus(create_run(tmp_path), tmp_path / "manifest.bin")
+    weights = []
+
+    def compute_loss_weight(*_):
+        weights.append(float("1.5"))  # A new object, which only the cache shares.
+        return weights[-1]
+
+    monkeypatch.setattr(corpus, "_compute_loss_weight", compute_loss_weight)
+    expected_rows = corpus.read_shards(1, range(4))
+    ctypes.c_double.from_address(id(weights[0]) + object.__basicsize__).value = 3.0
+    assert weights == [3.0]
+    np.testing.assert_array_equal(corpus.read_shards(1, range(4)), expected_rows)
 
 
 @pytest.mark.parametrize(

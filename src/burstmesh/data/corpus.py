@@ -8,6 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -38,7 +39,8 @@ logger = logging.getLogger(__name__)
 
 _Sequence = tuple[TokenStream, int | tuple[range, ...]]
 """A stream, and the index of a sequence or, after a change of the context length, its pieces."""
-_Rows = dict[tuple[_Sequence, int], NDArray[np.int32]]
+_Rows = dict[tuple[_Sequence, int], tuple[NDArray[np.int32], bytes]]
+"""Each row with its hash, by sequence and context length."""
 
 
 class Corpus:
@@ -74,7 +76,7 @@ class Corpus:
         self.added_streams = AddedStreams(run, manifest_directory or manifest.path.parent)
         self._fetched_rows: dict[int, _Rows] = {}
         """Remote rows by step. A revised plan requests most of a step's rows again."""
-        self._get_loss_weight = lru_cache(maxsize=256)(self._compute_loss_weight)
+        self._get_hashed_weight = lru_cache(maxsize=256)(self._compute_hashed_weight)
 
     def read_shards(
         self, step: int, shard_indices: Iterable[int], amendments: Amendments | None = None
@@ -99,6 +101,20 @@ class Corpus:
             return np.array(rows, np.int32).reshape(-1, settings.model.context_length + 1)
         row_weights = (1.0 if weight is None else weight for weight in map(weights.get, groups))
         return np.array(list(map(encode_masked_row, rows, row_weights)))
+
+    def _get_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
+        weight, digest = self._get_hashed_weight(run, step, shards)
+        if _hash_loss_weight(weight) == digest:
+            return weight
+        logger.warning("step %d: a cached loss weight has changed in memory", step)
+        self._get_hashed_weight.cache_clear()
+        return self._compute_loss_weight(run, step, shards)
+
+    def _compute_hashed_weight(
+        self, run: RunConfig, step: int, shards: range
+    ) -> tuple[float | None, bytes]:
+        weight = self._compute_loss_weight(run, step, shards)
+        return weight, _hash_loss_weight(weight)
 
     def _compute_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
         """Return the positions of the loss group `shards` over its targets, or 0 if it has none.
@@ -141,9 +157,14 @@ class Corpus:
             return words
 
         def fetch_sequence(sequence: _Sequence) -> NDArray[np.int32]:
-            if (sequence, length) not in fetched_rows:
-                fetched_rows[sequence, length] = read_sequence(sequence)
-            return fetched_rows[sequence, length]
+            if cached := fetched_rows.get((sequence, length)):
+                row, digest = cached
+                if blake3(row.tobytes()).digest() == digest:
+                    return row
+                logger.warning("step %d: a cached sequence has changed in memory", step)
+            row = read_sequence(sequence)
+            fetched_rows[sequence, length] = row, blake3(row.tobytes()).digest()
+            return row
 
         if any(stream.is_remote for stream, _ in sequences):
             cache = {s: self._fetched_rows.get(s, {}) for s in (step - 1, step, step + 1)}
@@ -327,6 +348,10 @@ def _list_masked_junctions(run: RunConfig, pieces: Sequence[range]) -> list[int]
         if piece.stop != next_piece.start:
             indices.append(index)
     return indices
+
+
+def _hash_loss_weight(weight: float | None) -> bytes:
+    return blake3(repr(weight).encode()).digest()
 
 
 def _get_loss_group(settings: RunConfig, shard: int) -> range:
