@@ -7,10 +7,12 @@ import contextlib
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.transfer.messages import DesiredState, Sum
+from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 HOSTS = {"workers_per_machine": 4, "has_host_aggregators": True}
@@ -210,6 +212,26 @@ def test_changed_tokens_fail_the_attempt():
     simulated.run_step()
     assert len(changed_jobs) == simulated.counters["error"] == 1
     assert not get_excluded_hosts(simulated)
+
+
+@pytest.mark.parametrize("is_verifier_copy", [False, True])
+def test_tokens_that_change_before_a_repetition_are_a_fault_of_the_peer(is_verifier_copy):
+    simulated = PilotPool(2, [1] if is_verifier_copy else [1, 1], audit_fraction=1)
+    simulated.set_verifier_launch_delay(SHARD_S)
+    simulated.start_step()
+    simulated.wait_until(simulated.get_computing_workers)
+    simulated.advance_time(SHARD_S / 2)
+    audit = list(simulated.pool.step.auditor._iterate_audits())[-1]
+    if is_verifier_copy:
+        tokens = flip_last_byte(audit.attempt_input.tokens)
+        audit.attempt_input = replace(audit.attempt_input, tokens=tokens)
+    else:
+        audit.assignment.tokens[:, 0] ^= 1
+    simulated.world.run_until(lambda: simulated.failures, 20 * SHARD_S)
+    assert len(simulated.failures) == 1 and "the tokens of step 1" in simulated.failures.pop()
+    simulated.run_step()
+    status = simulated.pool.get_status()
+    assert not (status.excluded_hosts or status.suspect_hosts)
 
 
 @pytest.mark.parametrize("slowdown", [5.0, 20.0])

@@ -11,6 +11,8 @@ from burstmesh.pool.context import Worker
 from burstmesh.pool.sources import Assignment, Task
 from burstmesh.training.partial import StepId
 from burstmesh.training.projections import are_projections_close
+from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.digests import hash_attempt_input
 from burstmesh.transfer.messages import AttemptInput
 
 _NEGLIGIBLE_NORM_RATIO = 2.0**-12
@@ -129,6 +131,14 @@ class Audit:
         own = [result for result in self.list_complete() if not result.worker]
         is_settled = any(self._do_results_agree(*pair) for pair in itertools.combinations(own, 2))
         return is_settled and self.original.is_complete and not self.find_verdict()
+
+    def are_tokens_intact(self) -> bool:
+        """Check the verifier's copy, and the assignment's, from which each worker gets its own."""
+        inputs, step = self.attempt_input, self.assignment.step
+        shards = ShardSet.from_range(self.indices.start, self.indices.stop)
+        copies = inputs.tokens, self.assignment.get_tokens(self.indices).astype("<i4").tobytes()
+        digests = {hash_attempt_input(step, inputs.settings, shards, tokens) for tokens in copies}
+        return digests == {inputs.digest}
 
     def tests_all_stages(self, result: Result, chunk_count: int) -> bool:
         """Return whether `result` would show a fault in any stage.

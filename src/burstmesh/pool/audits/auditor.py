@@ -275,6 +275,11 @@ class Auditor:
             is_current = audit is self._shared.sample or audit.assignment in self._open
             is_open = is_current and audit.repetitions and not audit.is_decided
             verdict = audit.find_verdict() if is_open else None
+            has_failed = audit is self._verifier.audit and self._verifier.last_error
+            has_dispute = verdict and (not verdict.is_unanimous or verdict.winners[0].failure)
+            if is_current and (has_failed or has_dispute) and not audit.are_tokens_intact():
+                self._on_peer_fault(f"the tokens of step {audit.step_id.step} changed in the pool")
+                return
             if is_open and audit.has_mismatch and not (verdict and verdict.is_unanimous):
                 self._log_mismatch(audit)
             if verdict and verdict.is_unanimous and audit.awaits_host and not verdict.has_worker:
