@@ -167,3 +167,21 @@ def test_only_a_remote_host_ends_the_turn_of_the_peers_machine(monkeypatch):
     for _ in range(10):
         simulated.run_step()
     assert [worker and worker.host for worker in repeaters] == [simulated.machines[0].host] * 2
+
+
+@pytest.mark.parametrize(("shard_count", "worker_count"), [(6, 2), (4, 3)])
+def test_a_worker_whose_attempts_begin_last_has_its_turn(monkeypatch, shard_count, worker_count):
+    """With a gradient delay, the slower worker still computes the older step when one opens."""
+
+    def record_workers(original, rotation, audit):
+        is_local = simulated.pool.manager.is_on_peer_machine
+        sampled_workers.extend(filter(is_local, audit.workers))
+        original(rotation, audit)
+
+    sampled_workers = []
+    wrap_method(monkeypatch, SampleRotation, "add_confirmation", record_workers)
+    settings = {"audit_fraction": 1 / shard_count, "profile": {"version_counts": (2,)}}
+    simulated = PilotPool(shard_count, [1], has_earlier_norms=True, **settings)
+    simulated.list_workers(simulated.add_local_workers(worker_count))[-1].process.slowdown = 1.3
+    simulated.run_overlapped_steps(3 * worker_count + 1)
+    assert len(set(sampled_workers[:worker_count])) == worker_count

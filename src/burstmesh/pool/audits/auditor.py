@@ -558,18 +558,24 @@ class Auditor:
         return [] if all(map(is_local, workers)) else local
 
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
-        """Require one audit of each overdue machine. It can begin together with its attempt."""
+        """Require one audit of each overdue machine. It can begin together with its attempt.
+
+        Attempts begin at different times, so the choice waits for the worker whose turn it is,
+        as long as a task is queued.
+        """
         context, audits = self._context, self._open[assignment].audits.values()
         if context.config.audit_fraction in (0, 1):
             return
         has_totals = assignment.incomplete != assignment.gradient_indices
-        machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
+        may_wait = not has_totals and any(t.needed and not t.role for t in assignment.tasks)
+        workers = self._manager.list_computing()
+        machine_count = len({worker.machine_id for worker in workers})
         rotation, shard_count = self._shared.rotation, len(assignment.indices)
         chosen: dict[str, Audit] = {}
         for audit in sorted(
             audits, key=lambda audit: (not audit.is_overdue, rotation.get_priority(audit))
         ):
-            audit.is_overdue = False
+            was_overdue, audit.is_overdue = audit.is_overdue, False
             if not audit.is_training or (has_totals and not audit.terms):
                 continue
             terms = audit.terms
@@ -577,6 +583,7 @@ class Auditor:
             if (
                 worker.machine_id not in chosen
                 and rotation.is_overdue(worker, audit, machine_count, shard_count)
+                and (was_overdue or not may_wait or rotation.is_next_worker(worker, workers))
                 and (self._has_targets(audit) or terms.gradient_norm)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True

@@ -70,8 +70,12 @@ class SampleRotation:
 
     def get_priority(self, audit: Audit) -> tuple[int, int]:
         """Lower is earlier. A fault can be in one process, so a machine's workers take turns."""
-        worker = list(audit.workers)[-1]
-        return len(audit.workers), self._confirmed_at.get(worker, worker.ready_at)
+        return len(audit.workers), self._get_confirmed_at(list(audit.workers)[-1])
+
+    def is_next_worker(self, worker: Worker, workers: Iterable[Worker]) -> bool:
+        """Return whether none of `workers` on the machine of `worker` has an earlier turn."""
+        siblings = (other for other in workers if other.machine_id == worker.machine_id)
+        return min(siblings, key=self._get_confirmed_at, default=worker) is worker
 
     def count_unsampled_steps(self, worker: Worker, audit: Audit) -> int:
         """Return the steps from the latest confirmed sample of `worker`'s machine to `audit`."""
@@ -126,6 +130,9 @@ class SampleRotation:
             return  # A required audit of a later step has overtaken this sample.
         self._machine_steps[worker.machine_id, audit.is_training] = step
         self._domain_steps[_get_domain_key(worker, audit)] = step
+
+    def _get_confirmed_at(self, worker: Worker) -> int:
+        return self._confirmed_at.get(worker, worker.ready_at)
 
     def _add_machine(self, worker: Worker, audit: Audit) -> tuple[str, bool]:
         """Return the machine's key. A new failure domain is saved."""
