@@ -4,6 +4,6 @@
 - **Symptom.** With a fault in the local workers and the verifier, and a remote host with 0.06 cores, all 49 steps were wrong and nothing was logged.
 - **Cause.** The host's overdue audit was always late. The verifier then agreed with the original, which cancelled that audit and ended the turn.
 - **Fix.** Such a verdict releases the step, but the machine stays overdue, and the host gets twice the time, up to 16-fold.
-- **Limit.** The turn still ends at that limit, and if other labs overtake the step, since the lab would otherwise stay without shards.
+- **Limit.** The turn still ends at that limit, and [if other labs overtake the step](overtaken-audit-ends-peer-machines-turn.md), since the lab would otherwise stay without shards.
 - **Cost.** Once in each turn, a step waits for the slow host's task, or for 16 timeouts if that hangs; not measured.
 - **Test.** `test_a_slow_remote_host_gets_the_time_to_sample_the_peers_machine`.

@@ -3,11 +3,12 @@
 import pytest
 
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.transfer.messages import Host
+from burstmesh.transfer.messages import CpuSet, Host
 from burstmesh.worker.compute import SumEmitter
 from tests.pool.test_canary import inject_fault
 from tests.pool.test_evidence import FAULTY_HOST, start_pool
 from tests.pool.test_faulty_peer_machine import attempt_step, create_pool_with_faulty_peer
+from tests.pool.test_outlier_references import run_steps_of_other_labs
 from tests.pool.test_torch_audits import CHUNKS, create_audit, create_term, do_results_agree
 from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
@@ -85,3 +86,29 @@ def test_healthy_tasks_with_one_very_long_answer_are_only_sampled(monkeypatch):
     for _ in range(3):
         simulated.run_step()
     assert simulated.counters["verification"] + simulated.counters["audit"] <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier ends the turn")
+def test_peer_machine_delivers_one_turn_of_wrong_steps_if_other_labs_overtake_its_audits():
+    simulated = PilotPool(1, [], audit_fraction=0.5, has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    peer_machine = simulated.add_local_workers(1)
+    simulated.run_step()
+    slow_machine = simulated.add_machine(0)
+    slow_machine.cost_factor, slow_machine.core_count = 12, 1
+    slow_machine.cpu_set = CpuSet("slow", 1)
+    simulated.start_worker(slow_machine)
+    last_size, simulated.allows_wrong_sum = simulated.pool.context.chunks[-1].size, lambda _: True
+    simulated.corruptions[peer_machine] = lambda v: len(v) == last_size and flip_low_bit(v)
+    assert sum(run_steps_of_other_labs(simulated, 16)) <= 4  # A turn of two machines.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first conviction is not saved")
+def test_only_host_is_excluded_at_its_second_fault_after_a_restart_of_the_peer(tmp_path):
+    for _ in range(2):
+        simulated = start_pool(tmp_path, [], audit_fraction=1)
+        simulated.corruptions[simulated.add_machine(1, FAULTY_HOST)] = flip_low_bit
+        attempt_step(simulated)
+        if simulated.counters["faulty_worker"] != 1:
+            pytest.fail("the fault was not detected")
+    assert simulated.get_excluded_hosts() == [FAULTY_HOST.name]
