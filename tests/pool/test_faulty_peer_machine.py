@@ -284,3 +284,18 @@ def test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host(
     simulated.start_step()
     simulated.wait_until(lambda: simulated.failures or simulated.pool.get_status().suspect_hosts)
     assert simulated.counters["range_error"] > 1 and bool(simulated.failures) == is_diverged
+
+
+def test_a_sample_that_waited_for_a_remote_worker_ends_after_its_step_is_cancelled():
+    simulated = PilotPool(1, [1], get_bits=lambda step: 20 if step == 2 else 12, audit_fraction=0.9)
+    simulated.set_verifier_launch_delay(0)
+    simulated.run_step()
+    simulated.add_local_workers(1)
+    simulated.kill_workers(simulated.machines[0])
+    simulated.start_step()
+    simulated.advance_time(1.5 * SHARD_S)
+    audits = simulated.pool._audits
+    assert audits.sample.awaits_host and audits.sample.is_outlier
+    simulated.pool.cancel(simulated.step_id, simulated.shards)
+    simulated.advance_time(10 * SHARD_S)
+    assert not audits.sample

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.pool.audits import auditor
 from burstmesh.pool.audits.audit import Audit
 from burstmesh.pool.audits.terms import Term, TermTable
 from burstmesh.pool.sources import Assignment
@@ -159,10 +158,12 @@ def test_a_verifier_of_another_cpu_type_confirms_neither_of_two_differing_hosts(
 
 @pytest.mark.parametrize(("peer_type", "cpu_types"), [("a", "a"), ("a", "aaa"), ("b", "aa")])
 def test_a_model_whose_low_bits_are_random_is_compared_with_the_tolerance(
-    create_torch_pool, monkeypatch, peer_type, cpu_types
+    create_torch_pool, peer_type, cpu_types
 ):
-    monkeypatch.setattr(auditor, "Audit", lambda *fields: Audit(*fields[:-1], is_custom=True))
     simulated, generator = create_torch_pool(peer_type, cpu_types), np.random.default_rng(0)
+    context = simulated.pool.context
+    context.model = replace(context.model, family="custom")
+    context.run = replace(context.run, model=context.model)
 
     def add_noise(values):
         values[0] += generator.integers(7)

@@ -139,6 +139,7 @@ class Auditor:
             self._shared.norms.add_medians(self._context.run, assignment.step, state.norms.medians)
         for audit in state.audits.values():
             audit.original.is_complete = True
+            audit.awaits_host = audit.is_deferred = False  # Only the verifier repeats a sample.
             if audit.is_disputed:
                 self._drop_audit(audit)
             elif audit.is_outlier and not audit.is_decided:
@@ -496,7 +497,6 @@ class Auditor:
             self._shared.drop_sample()
             audit = max(audits, key=lambda audit: audit.reason == _NO_REFERENCE_REASON)
             self._remove_task(audit)
-            audit.awaits_host = audit.is_deferred = False
             self._start_sample(audit)
 
     def _start_sample(self, audit: Audit) -> None:
