@@ -139,6 +139,7 @@ class Auditor:
             self._shared.norms.add_medians(self._context.run, assignment.step, state.norms.medians)
         for audit in state.audits.values():
             audit.original.is_complete = True
+            audit.awaits_host = audit.is_deferred = False  # Only the verifier repeats a sample.
             if audit.is_disputed:
                 self._drop_audit(audit)
             elif audit.is_outlier and not audit.is_decided:
@@ -275,6 +276,11 @@ class Auditor:
             is_current = audit is self._shared.sample or audit.assignment in self._open
             is_open = is_current and audit.repetitions and not audit.is_decided
             verdict = audit.find_verdict() if is_open else None
+            has_failed = audit is self._verifier.audit and self._verifier.last_error
+            has_dispute = verdict and (not verdict.is_unanimous or verdict.winners[0].failure)
+            if is_current and (has_failed or has_dispute) and not audit.are_tokens_intact():
+                self._on_peer_fault(f"the tokens of step {audit.step_id.step} changed in the pool")
+                return
             if is_open and audit.has_mismatch and not (verdict and verdict.is_unanimous):
                 self._log_mismatch(audit)
             if verdict and verdict.is_unanimous and audit.awaits_host and not verdict.has_worker:
@@ -491,7 +497,6 @@ class Auditor:
             self._shared.drop_sample()
             audit = max(audits, key=lambda audit: audit.reason == _NO_REFERENCE_REASON)
             self._remove_task(audit)
-            audit.awaits_host = audit.is_deferred = False
             self._start_sample(audit)
 
     def _start_sample(self, audit: Audit) -> None:
@@ -553,18 +558,24 @@ class Auditor:
         return [] if all(map(is_local, workers)) else local
 
     def _choose_overdue_audits(self, assignment: Assignment) -> None:
-        """Require one audit of each overdue machine. It can begin together with its attempt."""
+        """Require one audit of each overdue machine. It can begin together with its attempt.
+
+        Attempts begin at different times, so the choice waits for the worker whose turn it is,
+        as long as a task is queued.
+        """
         context, audits = self._context, self._open[assignment].audits.values()
         if context.config.audit_fraction in (0, 1):
             return
         has_totals = assignment.incomplete != assignment.gradient_indices
-        machine_count = len({worker.machine_id for worker in self._manager.list_computing()})
+        may_wait = not has_totals and any(t.needed and not t.role for t in assignment.tasks)
+        workers = self._manager.list_computing()
+        machine_count = len({worker.machine_id for worker in workers})
         rotation, shard_count = self._shared.rotation, len(assignment.indices)
         chosen: dict[str, Audit] = {}
         for audit in sorted(
             audits, key=lambda audit: (not audit.is_overdue, rotation.get_priority(audit))
         ):
-            audit.is_overdue = False
+            was_overdue, audit.is_overdue = audit.is_overdue, False
             if not audit.is_training or (has_totals and not audit.terms):
                 continue
             terms = audit.terms
@@ -572,6 +583,7 @@ class Auditor:
             if (
                 worker.machine_id not in chosen
                 and rotation.is_overdue(worker, audit, machine_count, shard_count)
+                and (was_overdue or not may_wait or rotation.is_next_worker(worker, workers))
                 and (self._has_targets(audit) or terms.gradient_norm)
             ):
                 chosen[worker.machine_id], audit.is_overdue = audit, True
