@@ -3,6 +3,7 @@
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from burstmesh.config.run import RunConfig
 from burstmesh.model.engines import create_engine
 from burstmesh.model.layout import Chunk
-from burstmesh.model.stage import Floats
+from burstmesh.model.stage import Engine, Floats
 from burstmesh.planning.roofline import count_forward_flops
 from burstmesh.runtime import Buffer
 from burstmesh.storage.reader import create_initial_state
@@ -59,8 +60,7 @@ def measure_gflops(run: RunConfig, thread_count: int = 1) -> float:
     shape = (1, model.context_length + 1)
     tokens = np.random.default_rng(0).integers(0, model.vocab_size, shape, np.int32)
 
-    def measure_durations(_: int) -> list[float]:
-        own_engine = create_engine(run)
+    def measure_durations(own_engine: Engine) -> list[float]:
         executor = Executor(run, own_engine, plan_memory(run, own_engine, MEMORY_BYTES))
         durations = []
         for _ in range(1 + REPETITIONS):
@@ -69,6 +69,14 @@ def measure_gflops(run: RunConfig, thread_count: int = 1) -> float:
             durations.append(time.thread_time() - started_at)
         return durations[1:]  # The first shard also touches its memory.
 
-    with ThreadPoolExecutor(thread_count) as threads:
-        durations = [s for own in threads.map(measure_durations, range(thread_count)) for s in own]
+    # A custom model's engine uses process-wide hooks and generators while it is being created.
+    engines = [create_engine(run, measures_memory=False) for _ in range(thread_count)]
+    with ExitStack() as stack:
+        if model.factory:
+            from burstmesh.model.pytorch.autograd_stage import use_eager_backend
+
+            # That setting is process-wide too, and each thread's call restores the one it found.
+            stack.enter_context(use_eager_backend(run))
+        threads = stack.enter_context(ThreadPoolExecutor(thread_count))
+        durations = [s for own in threads.map(measure_durations, engines) for s in own]
     return 3 * count_forward_flops(run, layout) / statistics.median(durations) / 1e9
