@@ -141,6 +141,36 @@ def test_later_stages_do_not_run_for_the_whole_vocabulary(monkeypatch, name, exp
     assert len(calls) == expected_count
 
 
+@pytest.mark.parametrize("keeps_ids", [False, True])
+@pytest.mark.parametrize(
+    "separator_id", [1, 29_990, expect_acceptance(15_000, "the scan ends before that id")]
+)
+def test_expensive_scan_covers_only_the_lowest_and_highest_ids(
+    monkeypatch, separator_id, keeps_ids
+):
+    vocab_size, state, calls = 30_000, {}, []
+
+    def embed_ids(stage, ids):
+        calls.append(None)
+        if len(calls) > 200:
+            raise SystemExit("the scan of 2,500 sequences has no limit")
+        state["ids"] = ids if keeps_ids else ids == separator_id
+        return stage.layers(ids)
+
+    def apply_mask(_, hidden):
+        return hidden + (state["ids"] == separator_id if keeps_ids else state["ids"])[..., None]
+
+    hidden_layers = [] if keeps_ids else [nn.Linear(WIDTH, 1024), nn.Linear(1024, WIDTH)]
+    layers = nn.Sequential(nn.Embedding(vocab_size, WIDTH), *hidden_layers)
+    modules = nn.Sequential(
+        Function(embed_ids, layers=layers), Function(apply_mask), nn.Linear(WIDTH, 4)
+    )
+    run = create_run("full", family="custom", factory="unused:unused", vocab_size=vocab_size)
+    monkeypatch.setattr(custom_history, "_MIN_SCAN_PRODUCT_COUNT", 0)
+    if not custom_history.find_history_problem(run, modules, torch.full((1, CONTEXT_LENGTH), 500)):
+        pytest.fail("the bypass is accepted")
+
+
 def test_run_of_an_earlier_release_only_warns(caplog):
     check_model("mask", numerics_version=5)
     assert "stage 0 keeps" in caplog.text

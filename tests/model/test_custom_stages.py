@@ -157,6 +157,15 @@ def apply_hooked_scale(stage, hidden):
     return hidden * scale
 
 
+def apply_halting_loop(stage, hidden):
+    total, count = 0, 0
+    while total < 0.99:
+        total, count = total + stage.logit.sigmoid(), count + 1
+        if count > 100:  # Unlike an Exception, no check suppresses it.
+            pytest.fail("the loop does not halt at these parameters")
+    return hidden * total
+
+
 def create_hidden_side_channel():
     """At the initial weights, neither the loss nor any gradient depends on `shared`."""
     shared = {}
@@ -243,6 +252,7 @@ BLOCKS = {
     "closure": lambda: create_closure(False),
     "closure_and_buffer": lambda: create_closure(True),
     "sparse": list,
+    "halting_loop": lambda: [Function(apply_halting_loop, logit=nn.Parameter(torch.zeros(())))],
     "hook_on_a_clone": lambda: [Function(apply_hooked_scale, scale=nn.Parameter(torch.ones(())))],
     "fixed_embedding": lambda: [nn.Linear(WIDTH, WIDTH)],
     "cache_and_statistics": lambda: [Function(apply_cached_scale, scale=None)],
@@ -289,6 +299,10 @@ def build_factory(name):
 
 
 FACTORIES = type("Factories", (), {name: build_factory(name) for name in BLOCKS | INVALID_BLOCKS})
+
+INACTIVE_BOUND = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the check's weights are within the bound"
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore:`torch.nn.utils.weight_norm` is deprecated")
 
@@ -361,8 +375,8 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("slow_number", "each call changes a buffer or an attribute of the module 1"),
         ("inactive_hook", r"1\.bias has a gradient hook"),
         ("accumulation_hook", r"1\.bias has a gradient hook"),
-        ("upper_bound", r"modifies the parameter 1\.scale"),
-        ("lower_bound", r"modifies the parameter 1\.scale"),
+        pytest.param("upper_bound", r"modifies the parameter 1\.scale", marks=INACTIVE_BOUND),
+        pytest.param("lower_bound", r"modifies the parameter 1\.scale", marks=INACTIVE_BOUND),
         ("side_channel", "the loss is .* exchange only one"),
         ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),

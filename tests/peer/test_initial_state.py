@@ -2,16 +2,21 @@
 
 import weakref
 
-import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
+from torch import nn
 
 from burstmesh.directory import startup
-from burstmesh.errors import InputError, MiscomputationError
+from burstmesh.errors import MiscomputationError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.storage.initial_weights_file import read_initial_weights
 from burstmesh.training.state import hash_arrays
+from tests.support import tasks
 from tests.support.runs import create_run
+
+GENERATOR = torch.Generator()
 
 
 def change_creations(monkeypatch, faulty_indices):
@@ -49,13 +54,51 @@ def test_three_different_creations_store_nothing(tmp_path, monkeypatch):
     assert not (tmp_path / "peer/data").exists()
 
 
-def test_factory_whose_weights_differ_in_each_call_is_named(tmp_path, monkeypatch):
-    layout = get_layout(run := create_run(tmp_path))
-    run = replace(run, model=replace(run.model, factory="models:create"))
-    results = iter(np.eye(3, dtype=np.float32))
-    monkeypatch.setattr(startup, "create_initial_weights", lambda *_, is_strict: next(results))
-    with pytest.raises(InputError, match="'models:create': 3 creations"):
-        startup._create_confirmed_weights(run, layout)
+def create_stages(model):
+    return [nn.Embedding(model.vocab_size, 8), nn.Linear(8, model.vocab_size)]
+
+
+def create_stages_with_generator(model):
+    stages = create_stages(model)
+    nn.init.normal_(stages[0].weight, generator=GENERATOR)
+    return stages
+
+
+def create_custom_run(factory_name):
+    return tasks.create_run("full", family="custom", factory=f"{__name__}:{factory_name}")
+
+
+def test_first_result_of_a_factory_with_its_own_generator_is_used(caplog):
+    layout = get_layout(run := create_custom_run("create_stages_with_generator"))
+    GENERATOR.manual_seed(0)
+    expected = create_initial_weights(run, layout)
+    assert (create_initial_weights(run, layout) != expected).any()
+    GENERATOR.manual_seed(0)
+    assert (startup._create_confirmed_weights(run, layout)[0] == expected).all()
+    assert "faulty" not in caplog.text
+
+
+def test_first_result_of_a_factory_is_stored(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "check_factory_is_reproducible", lambda run: None)
+    run = create_run(tmp_path)
+    model = replace(
+        run.model,
+        family="custom",
+        engine="torch",
+        source_files=("tests/peer/test_initial_state.py",),
+    )
+    run = replace(run, model=replace(model, factory=f"{__name__}:create_stages_with_generator"))
+    opened = startup.open_run(run, get_layout(run), tmp_path / "peer")
+    weights_hash = opened.identity.fields["initial_weights"]
+    assert read_initial_weights(opened.directory.path, weights_hash) is not None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weights are created only once")
+def test_wrong_creation_of_a_custom_model_is_discarded(monkeypatch):
+    layout = get_layout(run := create_custom_run("create_stages"))
+    expected = create_initial_weights(run, layout)
+    change_creations(monkeypatch, (0,))
+    assert (startup._create_confirmed_weights(run, layout)[0] == expected).all()
 
 
 def test_state_0_of_a_start_and_of_a_restore_knows_its_hash(tmp_path):

@@ -162,7 +162,7 @@ def open_run(
             create_state = partial(load_starting_state, run, layout, path, weights_hash)
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
         if run.model.factory and not run.model.init_from and not restored.snapshot_step:
-            _store_initial_weights(run, layout, directory.path, weights_hash)
+            _store_initial_weights(run, layout, directory.path, weights_hash, restored.state)
         return OpenRun(identity, corpus, directory, store, restored)
 
     if member_count is not None:
@@ -316,23 +316,23 @@ def _hash_initial_weights(
 
 
 def _create_confirmed_weights(run: RunConfig, layout: Layout) -> tuple[Floats, str]:
-    """Create the weights of state 0 until two results have one hash. Only one is held at a time."""
+    """Create the weights of state 0 until two results have one hash. Only one is held at a time.
+
+    A factory's first result is final: it may have its own generator, or change a cached tensor.
+    """
+    is_repeatable = not run.model.factory or bool(run.model.init_from)
     hashes: list[str] = []
     while len(hashes) < _MAX_CREATION_COUNT:
         weights = create_initial_weights(run, layout, is_strict=not hashes)
-        if (weights_hash := hash_arrays([weights]).hex()) in hashes:
+        if (weights_hash := hash_arrays([weights]).hex()) in hashes or not is_repeatable:
             if len(hashes) > 1:
                 logger.error("this machine is faulty: two creations of the initial weights differ")
             return weights, weights_hash
         hashes.append(weights_hash)
         del weights
-    message = f"{len(hashes)} creations of the initial weights gave different values"
-    if run.model.factory:
-        raise InputError(
-            f"model.factory = {run.model.factory!r}: {message}; draw them from the global "
-            "generators, which are seeded for each call"
-        )
-    raise MiscomputationError(message)
+    raise MiscomputationError(
+        f"{len(hashes)} creations of the initial weights gave different values"
+    )
 
 
 def _set_initial_hash(state: TrainingState, weights_hash: str) -> TrainingState:
@@ -364,10 +364,12 @@ def _fetches_first_state(path: Path) -> bool:
 
 
 def _store_initial_weights(
-    run: RunConfig, layout: Layout, data_path: Path, weights_hash: str
+    run: RunConfig, layout: Layout, data_path: Path, weights_hash: str, state: TrainingState
 ) -> None:
     if read_initial_weights(data_path, weights_hash) is None:
-        write_initial_weights(data_path, create_initial_weights(run, layout, is_strict=False))
+        # A further call of the factory can give other values.
+        weights = create_initial_weights(run, layout, False) if state.step else state.weights
+        write_initial_weights(data_path, weights)
 
 
 def _use_stored_hash(

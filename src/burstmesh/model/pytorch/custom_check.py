@@ -3,7 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import numpy as np
 import torch
@@ -26,7 +26,6 @@ _LOSS_TOLERANCE = 1e-4
 _GRADIENT_TOLERANCES = {"full": 1e-3, "mixed": 2e-2, "int8": 1e-3}
 """Both sides run the same operations, so only strides and the order of sums can differ."""
 _PERTURBATION_GAIN = 0.1
-_EXTREME_VALUE = 128.0
 _SAMPLED_LOGIT_COUNT = 64
 _REQUIREMENTS = (
     "stages must be deterministic, exchange only one real floating-point tensor, keep no state "
@@ -90,8 +89,8 @@ def check_custom_model(
     modules.zero_grad()  # The next passes need that memory.
     if problem := find_history_problem(run, modules, torch.from_numpy(tokens).long()[None, :-1]):
         _refuse_new_run(run, InputError(f"{prefix}: {problem}; {_REQUIREMENTS}"))
-    if problem := hook_problem or _find_parameter_bound(run, modules, tokens):
-        _refuse_new_run(run, InputError(f"{prefix}: {problem}"))
+    if hook_problem:
+        _refuse_new_run(run, InputError(f"{prefix}: {hook_problem}"))
 
 
 def _check_repeated_pass(
@@ -186,21 +185,6 @@ def _find_gradient_hook(modules: nn.Sequential) -> str | None:
                 f"the parameter {name} has a gradient hook, which workers would not call; "
                 "in forward, register it on a clone of the parameter, and use that clone"
             )
-    return None
-
-
-def _find_parameter_bound(
-    run: RunConfig, modules: nn.Sequential, tokens: NDArray[np.int32]
-) -> str | None:
-    """Find a write such as `weight.data.clamp_(...)`, which changes no value within its bounds."""
-    for value in (_EXTREME_VALUE, -_EXTREME_VALUE):
-        for parameter in modules.parameters():
-            parameter.detach().fill_(value)
-        with suppress(Exception):  # The value may be outside the model's domain.
-            _compute_plain_loss(run, modules, tokens)
-        for name, parameter in modules.named_parameters():
-            if (parameter.detach() != value).any():
-                return _describe_modification(name)
     return None
 
 

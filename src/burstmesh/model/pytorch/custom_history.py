@@ -19,6 +19,9 @@ from burstmesh.model.pytorch.factory_modules import hash_tensors
 
 _RANDOM_PASS_COUNT = 64
 """For a model that draws numbers. It may ignore them, or use them rarely, as to skip a layer."""
+_SCAN_PASS_COUNT = 24
+_MIN_SCAN_PRODUCT_COUNT = 10**10
+"""The scan of the vocabulary may cost that many forward passes, or this many multiplications."""
 
 
 def find_history_problem(run: RunConfig, modules: nn.Sequential, ids: Tensor) -> str | None:
@@ -55,13 +58,23 @@ def _is_first_stage_bypassed(run: RunConfig, modules: nn.Sequential, ids: Tensor
     expected = _hash_results(later_stages, boundary)
     length, vocab_size = run.model.context_length, run.model.vocab_size
     old_tensors, digests = _select_tensors(gc.get_objects()), {hash_tensors([])}
+    # Costs are multiplications for one token. Unlike a timeout, they are equal on all machines.
+    sizes = sorted(parameter.numel() for parameter in first_stage.parameters())
+    first_cost = sum(sizes[:-1])  # The largest parameter is the embedding, which is only indexed.
+    later_cost = sum(parameter.numel() for parameter in nn.ModuleList(later_stages).parameters())
+    budget = max(_SCAN_PASS_COUNT * (first_cost + later_cost), _MIN_SCAN_PRODUCT_COUNT // length)
     # The sequences have every id. They overlap, since a last separator changes no mask.
-    for first_id in range(0, vocab_size, max(1, length - 1)):
+    first_ids = range(0, vocab_size, max(1, length - 1))
+    # Special tokens usually have the lowest or the highest ids.
+    for first_id in sorted(first_ids, key=lambda start: min(start, vocab_size - length - start)):
+        if (budget := budget - first_cost) < 0:
+            break
         other_ids = torch.arange(first_id, first_id + length)[None] % vocab_size
         with suppress(Exception):  # The corpus may lack these ids.
             # That only saves passes of the later stages: most models keep nothing, or constants.
             if (digest := _hash_kept_tensors(first_stage, other_ids, old_tensors)) not in digests:
                 digests.add(digest)
+                budget -= 3 * later_cost
                 if _hash_results(later_stages, boundary) != expected:
                     return True
     return False

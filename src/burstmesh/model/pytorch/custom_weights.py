@@ -16,7 +16,8 @@ from burstmesh.memory import allocate_state_array
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
-from burstmesh.model.pytorch.factory_modules import create_seeded_modules, seed_generators
+from burstmesh.model.pytorch.factory_modules import seed_generators
+from burstmesh.model.pytorch.private_modules import create_private_modules
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
 
@@ -31,7 +32,13 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
 
     With `is_strict`, refuse a model that workers would not compute as PyTorch does.
     """
-    modules = create_seeded_modules(run)
+    with create_private_modules(run) as modules:
+        return _extract_weights(run, layout, modules, is_strict)
+
+
+def _extract_weights(
+    run: RunConfig, layout: Layout, modules: nn.Sequential, is_strict: bool
+) -> Floats:
     problem = _load_checkpoint(run, modules, run.model.init_from) if run.model.init_from else None
     weights = allocate_state_array(layout.size)
     for name, parameter in modules.named_parameters():
@@ -57,10 +64,10 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
 def sample_initial_logits(run: RunConfig) -> list[float]:
     """Return the `sample_logits` of this process, or [] for an error that the check will report."""
     try:
-        modules = create_seeded_modules(run)
-        if run.model.init_from:
-            _load_checkpoint(run, modules, run.model.init_from)
-        return sample_logits(run, modules)
+        with create_private_modules(run) as modules:
+            if run.model.init_from:
+                _load_checkpoint(run, modules, run.model.init_from)
+            return sample_logits(run, modules)
     except Exception:
         return []
 
@@ -73,7 +80,17 @@ def export_custom_model(
     dtype: ExportDtype = "float32",
 ) -> None:
     """Write the file that `safetensors.torch.load_model` loads into the factory's modules."""
-    modules = create_seeded_modules(run)
+    with create_private_modules(run) as modules:
+        _save_modules(modules, layout, weights, output_directory, dtype)
+
+
+def _save_modules(
+    modules: nn.Sequential,
+    layout: Layout,
+    weights: Floats,
+    output_directory: Path,
+    dtype: ExportDtype,
+) -> None:
     parameters = dict(modules.named_parameters())
     for name in layout.tensors:
         values = torch.from_numpy(read_tensor(layout, weights, name)).to(getattr(torch, dtype))

@@ -1,0 +1,53 @@
+"""A factory can return tensors that outlive its call, such as a module-level table."""
+
+import gc
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import torch
+from torch import Tensor, nn
+
+from burstmesh.config.run import RunConfig
+from burstmesh.model.pytorch.factory_modules import create_seeded_modules, list_constants
+
+
+@contextmanager
+def create_private_modules(run: RunConfig) -> Iterator[nn.Sequential]:
+    """Yield `create_seeded_modules(run)`, whose parameters may be overwritten or rebound.
+
+    With `model.init_from`, that also holds for the buffers. An earlier call of the factory, as for
+    the layout, must have filled its caches.
+    """
+    old_ids = {id(item) for item in gc.get_objects() if issubclass(type(item), Tensor)}
+    modules = create_seeded_modules(run)
+    written = [*modules.parameters(), *(modules.buffers() if run.model.init_from else ())]
+    tensors = {id(tensor): tensor for tensor in (*written, *list_constants(modules))}
+    # Keeping the new tensors' storage too would take 4 more bytes a parameter.
+    originals = [(t, t.data, t.grad) for key, t in tensors.items() if key in old_ids and t.is_leaf]
+    try:
+        _copy_storages(written, list(tensors.values()))
+        modules.zero_grad()
+        yield modules
+    finally:
+        for tensor, values, gradient in originals:
+            tensor.data, tensor.grad = values, gradient
+
+
+def _copy_storages(written: list[Tensor], tensors: list[Tensor]) -> None:
+    """Move `written` to new storages, with those of `tensors` that share theirs."""
+    groups = defaultdict(list)
+    for tensor in tensors:
+        groups[_get_storage_key(tensor)].append(tensor)
+    for key in dict.fromkeys(filter(None, map(_get_storage_key, written))):
+        storage = groups[key][0].untyped_storage().clone()  # type: ignore[no-untyped-call]
+        for tensor in groups[key]:
+            offset = tensor.storage_offset()
+            tensor.data = tensor.data.set_(storage, offset, tensor.shape, tensor.stride())
+
+
+def _get_storage_key(tensor: Tensor) -> tuple[int, int] | None:
+    is_plain = type(tensor).__torch_dispatch__ is Tensor.__torch_dispatch__ and not tensor.is_nested
+    if not is_plain or tensor.layout != torch.strided or tensor.is_inference():
+        return None
+    return tensor.untyped_storage().data_ptr(), tensor.untyped_storage().nbytes()

@@ -1,0 +1,91 @@
+"""Tensors that outlive a factory's call keep their values, and no two threads call a factory."""
+
+import threading
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from burstmesh.errors import InputError
+from burstmesh.model.engines import get_layout
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.pytorch.custom_weights import export_custom_model, sample_initial_logits
+from burstmesh.planning import kernel_speed
+from tests.model.test_custom_stages import VOCAB_SIZE, WIDTH, Function
+from tests.support.tasks import create_run
+
+SHARED = {}
+
+
+def create_stages(_):
+    embedding = nn.Embedding.from_pretrained(SHARED["table"], freeze=False)
+    stage = Function(
+        lambda stage, hidden: hidden * stage.scale + stage.offset,
+        scale=SHARED["scale"],
+        offset=SHARED["offset"],
+    )
+    return [embedding, stage, nn.Linear(WIDTH, VOCAB_SIZE)]
+
+
+@pytest.fixture
+def run():
+    SHARED["table"] = torch.arange(float(VOCAB_SIZE * WIDTH)).sin().view(-1, WIDTH)
+    SHARED["scale"] = nn.Parameter(torch.ones(WIDTH, dtype=torch.bfloat16))
+    SHARED["offset"] = torch.ones(WIDTH)
+    return create_run("full", family="custom", factory=f"{__name__}:create_stages")
+
+
+def describe_shared_tensors():
+    return [(t.data_ptr(), t.dtype, t.tolist(), t.grad is None) for t in SHARED.values()]
+
+
+def test_check_export_and_load_change_no_shared_tensor(run, tmp_path):
+    layout, expected = get_layout(run), describe_shared_tensors()
+    weights = create_initial_weights(run, layout)
+    assert describe_shared_tensors() == expected
+    offset = SHARED["offset"]
+    SHARED["offset"] = offset + 1e-6
+    export_custom_model(run, layout, 2 * weights, tmp_path)
+    SHARED["offset"] = offset
+    assert describe_shared_tensors() == expected
+    tuned_run = replace(run, model=replace(run.model, init_from=str(tmp_path)))
+    assert sample_initial_logits(tuned_run)
+    assert np.array_equal(create_initial_weights(tuned_run, layout), 2 * weights)
+    assert describe_shared_tensors() == expected
+    assert np.array_equal(create_initial_weights(run, layout), weights)
+
+
+def test_refusal_changes_no_shared_tensor(run):
+    SHARED["offset"] = SHARED["table"][0]
+    expected = describe_shared_tensors()
+    with pytest.raises(InputError, match="shares memory with a parameter"):
+        create_initial_weights(run, get_layout(run))
+    assert describe_shared_tensors() == expected
+
+
+def test_speed_measurement_creates_its_engines_in_one_thread(run, monkeypatch):
+    create_engine, threads = kernel_speed.create_engine, []
+
+    def record_thread(*arguments, **options):
+        threads.append(threading.current_thread())
+        return create_engine(*arguments, **options)
+
+    monkeypatch.setattr(kernel_speed, "create_engine", record_thread)
+    assert kernel_speed.measure_gflops(run, 2) > 0
+    assert set(threads) == {threading.current_thread()}
+
+
+def test_threads_of_speed_measurement_keep_the_eager_backend_between_calls(run, monkeypatch):
+    backends = []
+
+    def record_backend(*arguments):
+        backends.append(torch._dynamo.eval_frame._stance.backend)
+        run_task(*arguments)
+
+    run_task = kernel_speed.Executor.run_task
+    monkeypatch.setattr(kernel_speed.Executor, "run_task", record_backend)
+    kernel_speed.measure_gflops(run, 2)
+    assert set(backends) == {"eager"}
+    assert torch._dynamo.eval_frame._stance.backend is None
