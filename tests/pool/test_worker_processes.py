@@ -127,9 +127,11 @@ def test_the_workers_of_one_host_map_one_copy_of_the_weights(
             assert await harness.wait_for_sums() == expected
             await harness.run_steps_until(lambda: aggregator not in topology.servers, expected)
             process.send_signal(signal.SIGCONT)
-            harness.start_step()
-            assert await harness.wait_for_sums() == expected
-            await harness.run_steps_until(has_one_copy_per_host, expected)
+            # In the second round, the former aggregator looks for bases in its freed segment.
+            for _ in range(2):
+                harness.start_step()
+                assert await harness.wait_for_sums() == expected
+                await harness.run_steps_until(has_one_copy_per_host, expected)
         assert bool(harness.counters["weight_bytes_sent"]) == bool(workers_per_host)
 
     run_pool(runner, check_pool, workers_per_host=workers_per_host, topology="auto")

@@ -2,6 +2,7 @@
 
 import gc
 import mmap
+import os
 import re
 from pathlib import Path
 from types import SimpleNamespace
@@ -10,7 +11,7 @@ import pytest
 
 from burstmesh.model.engines import get_layout
 from burstmesh.transfer.messages import WeightDigests
-from burstmesh.transfer.shared_memory import LinuxSharedMemory
+from burstmesh.transfer.shared_memory import LinuxSharedMemory, get_descriptor
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.transfer.weight_store import WeightStore
 from tests.support.runs import create_run
@@ -132,6 +133,33 @@ def test_an_owner_keeps_an_open_generation_while_it_maps_another(create_store):
     assert is_intact(owner)
     map_generation(owner, other)
     assert not owner.get_kept_location()
+
+
+@pytest.mark.parametrize("read", ["owner_table", "reader_table", "reader_chunks"])
+def test_pages_that_a_read_allocates_in_a_freed_segment_are_freed_again(create_store, read):
+    former, successor = write_generation(create_store(), 1), write_generation(create_store(), 2)
+    reader = map_generation(create_store(), former)
+    descriptor = get_descriptor(former.segments.own.location)
+    map_generation(former, successor)
+    assert not os.fstat(descriptor).st_blocks
+    if read == "owner_table":
+        former.find_base(0)
+    elif read == "reader_table":
+        assert reader.segments.has_lost_claim()
+    else:
+        assert not is_intact(reader)
+    assert os.fstat(descriptor).st_blocks
+    assert is_intact(map_generation(former, write_generation(successor, 3)))
+    assert not os.fstat(descriptor).st_blocks
+
+
+def test_a_segment_that_was_never_claimed_keeps_its_preallocated_pages(create_store):
+    cache = create_store()
+    cache.segments.allocate_own(SimpleNamespace(submit=lambda _, job, on_done: on_done(job())))
+    descriptor = get_descriptor(cache.segments.own.location)
+    block_count = os.fstat(descriptor).st_blocks
+    map_generation(cache, write_generation(create_store(), 1))
+    assert os.fstat(descriptor).st_blocks == block_count
 
 
 def test_a_reader_that_alternates_has_one_generation_resident(create_store):

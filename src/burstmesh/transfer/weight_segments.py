@@ -172,9 +172,13 @@ class WeightSegments:
         }
 
     def clear_own(self, open_generations: Collection[int]) -> None:
-        """Free the own segment's pages if the peer has closed its generation."""
-        if self.own and self.has_own_pages and self._is_own_closed(open_generations):
-            self._get_claim_entry(self.own)[0] = 0  # The pages are freed in any order.
+        """Free the own segment's pages if the peer has closed its generation.
+
+        A freed segment is freed again, since any process that reads a page of it allocates that.
+        """
+        if self.own and self._own_claim_number and self._is_own_closed(open_generations):
+            if self.has_own_pages:
+                self._get_claim_entry(self.own)[0] = 0  # The pages are freed in any order.
             self._memory.clear_segment(self.own)
             self.own_generation = _NO_GENERATION
 
