@@ -55,13 +55,23 @@
   But a shard cannot tell a drop from ordinary data, such as a chunk of the head in which it has no target. One such term makes the whole sum wide, since the
   dropped digit's checksum must stay. In 16 steps without a drop, of an untied Llama with 16,384 tokens and 256 sequences, 74% of AdamW's sums and 28% of Muon's were wide.
   The workers took 77% and 14% more CPU time, on a loaded machine, for equal checksums. Wide sums also get no entropy coding, and another CPU type's audit may
-  find a term on the other side of the threshold. Every run would so depend on a path that is now rare, and no pool was tested with that.
-  Not tried: storing the whole finer value instead of its remainder, which needs only two kernel calls.
+  find a term on the other side of the threshold. Every run would so depend on a path that is now rare.
+- **Failed attempt:** a complete form of that, which stored the whole finer value. For drops from 4 to 16,384 the norm's error was at most 4.2%, all pinned checksums stayed,
+  and the tests of pools and workers passed. It left 16% at a drop of 65,536, and 12% if one shard of 256 stayed ordinary. No threshold spares ordinary steps:
+  a shard of 256 equal gradients has one quantum, as does a shard of uncorrelated ones after a 16-fold drop. An independent tester (a model) then found three new bugs, all worse than the noise:
+
+  | New bug | Measured |
+  |---|---|
+  | The outlier test read the ordinary digit, and the optimizer applied the fine one | With a fault in the second rounding, a norm of 175 committed instead of 0.046 |
+  | So did audits between CPU types with the torch engine | Norms of about 1,000 instead of 0.004 committed at `audit_fraction = 1` |
+  | Ordinary steps of 2,048 sequences, or with a low `gradient_resolution`, stayed fine and exceeded `plan`'s estimates | With default AdamW a lab sent 992 kB a step instead of 464, against 536 planned. At resolution 1, stored gradients took 376 MiB instead of 89, against 105 |
+
+  Not tried: comparing the two digits in each worker, and thresholds that follow the resolution and the batch size. The attempt also showed that [a wide addition was unchecked](wide-sum-hides-wrong-addition.md).
 - **Rejected:** a quantum that is always four times finer. It costs two bits a value in every step, and only moves the drop at which the noise shows.
 - **Still open:** the first step of a drop that no amendment announces, or the first two with a gradient delay. Its quantum is fixed before its
   gradient exists. Option 3 remains, and version 6 could clip by its result. It needs a further value in every gradient chunk, sum and audit.
   It would also leave the noise in the update, which matters for Muon: its quantum suits the unclipped norm. At resolution 16, after steps that are clipped 20-fold,
-  one gradient of 1/200 of the norm left the next directions 12% away from PyTorch's instead of 4.5%. The finer digit would remove both.
+  one gradient of 1/200 of the norm left the next directions 12% away from PyTorch's instead of 4.5%.
   A case of `test_clipped_steps_after_one_small_gradient_equal_those_of_pytorch` is expected to fail.
 - **Cost:** 15 ms a step at 355M parameters, to count the exponents. A Llama of 0.24M parameters kept its 7.5 bits a parameter and its losses over 300 steps. Its first step
   after a growth from 1 to 1,024 sequences had 15.7 bits instead of 8.7. Runs of earlier versions keep the bug with their checksums.
