@@ -11,6 +11,5 @@
 - **Open:** a bypass through a NumPy array, Python values or a write to `.data`, or from a later stage, that only rare tokens show. Untried: hashing the contents of all older tensors.
   The `list_mask` and `data_mask` cases are expected to fail.
 - **Cost:** with [the test for noise](small-noise-in-a-custom-model-is-accepted.md), 15.5 s of CPU time at a first start of the example model with width 384, 6 layers, 50,257 ids and context 512, whose shard takes 2.5 s.
-  A first stage that keeps its ids, or that is most of the model, costs up to a training pass of as many tokens as the vocabulary has.
   The scan [has since got a limit](vocabulary-scan-delays-a-first-start.md).
 - **Tests:** `test_bypass_that_only_one_token_shows_is_refused`, `test_state_without_an_effect_is_accepted`, `test_later_stages_do_not_run_for_the_whole_vocabulary`.
