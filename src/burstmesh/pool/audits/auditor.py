@@ -13,6 +13,7 @@ waits while the remote workers start or restart.
 """
 
 import logging
+import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
@@ -81,7 +82,7 @@ class _AssignmentAudits:
     lacks_reference: bool = False
     """Faulty hosts could set the medians, so the totals wait for an audit of the largest terms."""
 
-    def update_outliers(self, audits: Iterable[Audit]) -> None:
+    def update_outliers(self, audits: Iterable[Audit], drift_limits: tuple[float, float]) -> None:
         """Compare the whole norms of complete results.
 
         One wrong term can be the median of a sparse chunk, so the median whole norm is a limit too.
@@ -89,13 +90,14 @@ class _AssignmentAudits:
         """
         get_limits = cache(self.norms.get_whole_limits)
         norms = [norm for audit in self.audits.values() if (norm := audit.terms.gradient_norm)]
-        max_norm = OUTLIER_FACTOR * median_low(norms or [0.0])
+        max_loss, max_norm = drift_limits
+        max_norm = min(max_norm, OUTLIER_FACTOR * median_low(norms or [0.0]))
         for audit in audits:
             terms = audit.terms
             loss_limit, gradient_limit = get_limits(terms.chunks)
             gradient_limit = min(gradient_limit, max_norm)
             audit.is_outlier = (
-                terms.loss_norm > loss_limit
+                terms.loss_norm > min(loss_limit, max_loss)
                 or terms.gradient_norm > gradient_limit
                 or (audit.is_outlier and not audit.is_decided and terms.attempt_count > 1)
             )
@@ -156,7 +158,7 @@ class Auditor:
         state = self._open[assignment]
         if assignment.incomplete and assignment.undelivered != assignment.gradient_indices:
             audits = state.audits.values()
-            state.update_outliers([a for a in audits if a.terms and not a.is_outlier])
+            self._update_outliers(assignment, [a for a in audits if a.terms and not a.is_outlier])
 
     def drop_sample(self) -> None:
         if self._shared.sample and self._shared.sample_auditor is self:
@@ -219,7 +221,7 @@ class Auditor:
             audit.original.is_complete = True
             if needs_targets and audit.terms.gradient_norm and not self._is_worth_sampling(audit):
                 audit.reason = "it has a gradient, but neither a loss nor a target"
-        state.update_outliers(state.audits.values())
+        self._update_outliers(assignment, state.audits.values())
         if state.lacks_reference:
             for get_norm in _WHOLE_NORM_GETTERS:
                 if audits := list(filter(get_norm, state.audits.values())):
@@ -359,6 +361,13 @@ class Auditor:
             audit.is_outlier |= norm > max_norm
             if audit.repetitions:
                 audit.compare_chunk(gradient_index)
+
+    def _update_outliers(self, assignment: Assignment, audits: Iterable[Audit]) -> None:
+        state, limits = self._open[assignment], (math.inf, math.inf)
+        if not state.lacks_reference:
+            count = sum(len(audit.indices) for audit in state.audits.values() if audit.is_training)
+            limits = self._shared.norms.get_drift_limits(self._context.run, assignment.step, count)
+        state.update_outliers(audits, limits)
 
     def _list_comparable_chunks(self, gradient_index: int) -> list[int]:
         """In the first and last stage, a shard's tokens decide which chunks are large."""
@@ -659,7 +668,9 @@ class Auditor:
         audit.confirmed = audit.assignment.gradient_indices
         if audit.is_outlier and (state := self._open.get(audit.assignment)):
             state.norms.add_confirmed_terms(audit.original.terms)
-            state.update_outliers(other for other in state.audits.values() if other.is_outlier)
+            run, assignment = self._context.run, audit.assignment
+            self._shared.norms.add_confirmed_outlier(run, assignment.step, audit.terms)
+            self._update_outliers(assignment, [a for a in state.audits.values() if a.is_outlier])
             others = [other for other in state.audits.values() if other.terms.gradient_norm]
             if audit.is_outlier and others:
                 smallest = min(others, key=lambda other: other.terms.gradient_norm)

@@ -10,7 +10,7 @@ from typing import TypeAlias
 import msgspec
 
 from burstmesh.config.run import BatchConfig, ModelConfig, RunConfig
-from burstmesh.pool.audits.terms import Term
+from burstmesh.pool.audits.terms import TaskTerms, Term
 from burstmesh.training.shards import iterate_bits
 
 OUTLIER_FACTOR = 16.0
@@ -82,6 +82,38 @@ class NormReference:
         )
 
 
+class _DriftLimit:
+    """Limits the loss, or the whole gradient norm, over many steps. Only an audit raises it.
+
+    A pool's medians are unaudited, so an error that grows gradually raises each next reference.
+    `remote_limit` is that of other labs' medians, or 0 if none applies.
+    """
+
+    def __init__(self) -> None:
+        self._lowest_median = math.inf
+        """Since the latest confirmed outlier."""
+        self._remote_factor = 1.0
+        """By how much a confirmed outlier and all later medians have exceeded other labs' medians.
+        Those may be too low, which must not cost an audit in every step."""
+
+    def get_limit(self, remote_limit: float) -> float:
+        own_limit = OUTLIER_FACTOR * self._lowest_median
+        if not remote_limit:
+            return own_limit
+        return max(remote_limit, min(own_limit, self._remote_factor * remote_limit))
+
+    def add_median(self, norm: float, remote_limit: float) -> None:
+        if norm:
+            self._lowest_median = min(self._lowest_median, norm)
+        if norm and remote_limit:
+            self._remote_factor = min(self._remote_factor, OUTLIER_FACTOR * norm / remote_limit)
+
+    def add_confirmed_norm(self, norm: float, remote_limit: float) -> None:
+        self._lowest_median = max(self._lowest_median, norm)
+        if remote_limit:
+            self._remote_factor = max(self._remote_factor, OUTLIER_FACTOR * norm / remote_limit)
+
+
 class NormHistory:
     """The median norms of the latest delivered steps. A retraction can go back three steps."""
 
@@ -93,6 +125,7 @@ class NormHistory:
         self.reports: tuple[MedianReport, ...] = ()
         """Of the latest two steps, since one of them may be later than another lab's."""
         self.list_remote_reports: Callable[[], Iterable[MedianReport]] = tuple
+        self._loss_drift, self._gradient_drift = _DriftLimit(), _DriftLimit()
 
     def awaits_reference(self, run: RunConfig, step: int) -> bool:
         """Return whether `step` has no reference, and an earlier step is still being computed."""
@@ -102,6 +135,8 @@ class NormHistory:
         return bool(self._get_latest(run, step))
 
     def create_reference(self, run: RunConfig, step: int) -> NormReference:
+        if not self.has_reference(run, step):  # An audit or other labs' medians replace them.
+            self._loss_drift, self._gradient_drift = _DriftLimit(), _DriftLimit()
         return NormReference(self._get_latest(run, step) | self._get_latest(run, step, 1))
 
     def add_medians(self, run: RunConfig, step: int, medians: dict[int, float]) -> None:
@@ -113,6 +148,25 @@ class NormHistory:
             gradient_norm = math.hypot(*(norm for index, norm in medians.items() if index))
             report = MedianReport(step, _hash_scale(run, step), loss_norm, gradient_norm)
             self.reports = (*[r for r in self.reports if r.step != step][-1:], report)
+            remote_loss_limit, remote_gradient_limit = self.get_remote_limits(run, step)
+            self._loss_drift.add_median(loss_norm, remote_loss_limit)
+            self._gradient_drift.add_median(gradient_norm, remote_gradient_limit)
+
+    def add_confirmed_outlier(self, run: RunConfig, step: int, terms: TaskTerms) -> None:
+        remote_loss_limit, remote_gradient_limit = self.get_remote_limits(run, step)
+        self._loss_drift.add_confirmed_norm(terms.loss_norm, remote_loss_limit)
+        self._gradient_drift.add_confirmed_norm(terms.gradient_norm, remote_gradient_limit)
+
+    def get_drift_limits(self, run: RunConfig, step: int, shard_count: int) -> tuple[float, float]:
+        """Return limits on the loss and the gradient norm that no unaudited own median raises.
+
+        If `shard_count` training shards are the majority, other labs' medians are not the step's.
+        """
+        has_majority = 2 * shard_count > run.get_settings(step).batch.sequences
+        loss_limit, gradient_limit = (0, 0) if has_majority else self.get_remote_limits(run, step)
+        return self._loss_drift.get_limit(loss_limit), self._gradient_drift.get_limit(
+            gradient_limit
+        )
 
     def get_remote_limits(self, run: RunConfig, step: int) -> tuple[float, float]:
         """Return the limits that other labs' medians set on the loss and on the gradient norm.
