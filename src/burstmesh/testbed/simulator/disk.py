@@ -50,6 +50,10 @@ class SimulatedDisk:
         """The synced names, then the names after each later change."""
         self.replace_contents(contents or {})
 
+    def __str__(self) -> str:
+        """Messages name the directory, and a trace must not have its memory address."""
+        return "data"
+
     @property
     def used_bytes(self) -> int:
         return sum(len(file.data) for file in self._files.values())
