@@ -4,5 +4,7 @@
 - **Symptom.** The peer exited with "the run has diverged", while a remote host with 0.15 cores had already returned a finite loss for that task.
 - **Cause.** That repetition was late, so the verifier ran too, and failed in the same way. An incomplete result contradicts no failure.
 - **Fix.** A failure that only the peer's machine has computed waits for the remote repetition, for as long as a remote host is usable. After a tie, the assignment's other failures are no divergence either.
+- **A gap in that fix.** Another tester (a model) killed the remote worker during its repetition, and the run halted at once. The failure now also waits the 30 s for a replacement.
+- **Still open.** A remote worker that is paused for 2 s is neither usable nor being replaced, so the run halts. No wait for a silent worker was tried.
 - **Cost.** A run that has really diverged halts one task of that host later.
-- **Test.** `test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host`.
+- **Test.** `test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host`, and `test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return`, whose case `pause` is expected to fail.

@@ -689,7 +689,10 @@ class Auditor:
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
 
     def _awaits_remote_result(self, audit: Audit) -> bool:
-        return audit.task is not None and self._has_pending_host(audit)
+        if audit.task is not None and self._has_pending_host(audit):
+            return True
+        is_local = all(map(self._manager.is_on_peer_machine, audit.list_parties()))
+        return is_local and audit.assignment in self._open and self._awaits_restart(audit)
 
     def _has_pending_host(self, audit: Audit) -> bool:
         """Return whether only the peer's machine has results, although a remote host is usable."""
