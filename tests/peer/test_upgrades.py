@@ -10,13 +10,7 @@ from unittest.mock import Mock
 import pytest
 
 from burstmesh.directory.approval_files import load_ledger
-from burstmesh.directory.upgrades import (
-    READY_FILE_NAME,
-    Upgrade,
-    UpgradeFile,
-    load_ready_sequence,
-    load_upgrades,
-)
+from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.peer import token_markers
 from burstmesh.peer.control.client import submit_request
@@ -26,7 +20,6 @@ from burstmesh.peer.upgrade import ANNOUNCEMENT_S
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
 from tests.peer.test_approvals import copy_directory, create_mesh
-from tests.support.credentials import remove_boot_files
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
@@ -68,30 +61,6 @@ def test_peer_that_was_down_follows_the_majority(tmp_path, protocol_increment):
         with run_peers([late], until_step=3):
             wait_for_version([late], "99.0")
     assert ("mesh_protocol_version differs" in late.read_output()) == bool(protocol_increment)
-
-
-def test_peer_that_reboots_while_it_is_ready_follows_half_of_the_members(tmp_path):
-    first, rebooted = peers = create_mesh(tmp_path, [1, 0]).peers
-    with run_peers(peers, until_step=1):
-        pass
-    # The check that follows the report of readiness hangs while `hold_path` exists.
-    (hold_path := tmp_path / "hold").touch()
-    condition = f"[ -e {hold_path} ] && [ -e {rebooted.directory / READY_FILE_NAME} ]"
-    program = stage_upgrade(first, 1)
-    script = f'#!/bin/sh\nwhile {condition}; do sleep 0.1; done\nexec {program} "$@"\n'
-    stage_upgrade(rebooted, 1, script)
-    with run_peers([], until_step=3, other_peers=[first]):
-        with run_peers([], until_step=3, other_peers=[rebooted]):
-            wait_for_version([first], "99.0")
-        upgrades = load_upgrades(rebooted.directory)
-        assert load_ready_sequence(rebooted.directory) == upgrades.sequence
-        token_markers.mark_staged_upgrade(rebooted.directory, UpgradeFile())
-        remove_boot_files(rebooted.directory)
-        hold_path.unlink()
-        with run_peers([rebooted], until_step=3):
-            wait_for_version([rebooted], "99.0")
-    assert "counts toward no majority" in rebooted.read_output()
-    assert load_ready_sequence(rebooted.directory) is None
 
 
 def test_program_that_was_deleted_after_its_last_check_does_not_count(tmp_path):

@@ -14,7 +14,6 @@ from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
 from tests.simulator.test_retrained_steps import check_records, stop_after_steps
-from tests.simulator.test_upgrades import require_step_after_reboot_during_upgrade
 from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
 
@@ -40,8 +39,18 @@ def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="it recovers among neither version")
-def test_majority_of_three_commits_after_an_approver_has_rebooted_during_an_upgrade():
-    require_step_after_reboot_during_upgrade(3)
+@pytest.mark.parametrize("member_count", [2, 3, 4])
+def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(member_count):
+    simulation, peers = start_simulation(member_count, step_count=1000)
+    approvers = peers[: member_count // 2 + 1]
+    simulation.upgrades.start_upgrade(approvers, 2)
+    simulation.world.run_until(lambda: sum(peer.version == "0" for peer in approvers) == 1, 30)
+    (rebooted,) = [peer for peer in approvers if peer.version == "0"]
+    rebooted.stop(loses_power=True)
+    rebooted.start()
+    simulation.require_step(
+        "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")

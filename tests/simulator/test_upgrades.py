@@ -115,32 +115,26 @@ def test_rebooted_lab_completes_a_majority_only_if_it_stages_again_but_follows_o
     assert simulation.world.run_until(lambda: rebooted.version == second.version == "1", 30)
 
 
-def require_step_after_reboot_during_upgrade(member_count):
-    simulation, peers = start_simulation(member_count, step_count=1000)
-    approvers = peers[: member_count // 2 + 1]
-    simulation.upgrades.start_upgrade(approvers, 2)
-    simulation.world.run_until(lambda: sum(peer.version == "0" for peer in approvers) == 1, 30)
-    (rebooted,) = [peer for peer in approvers if peer.version == "0"]
-    rebooted.stop(loses_power=True)
-    rebooted.start()
-    simulation.require_step(
-        "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
+def test_lone_member_that_was_ready_does_not_upgrade_without_its_marker():
+    """Its directory may be a backup from before a withdrawal."""
+    simulation, (peer,) = start_simulation(1, step_count=1000)
+    simulation.upgrades.start_upgrade([peer], 2)
+    assert simulation.world.run_until(
+        lambda: any(offer.state == "ready" for offer in peer.upgrader.get_offers().values()), 30
     )
-
-
-@pytest.mark.parametrize("member_count", [2, 4, 6])
-def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(member_count):
-    require_step_after_reboot_during_upgrade(member_count)
+    peer.stop(loses_power=True)
+    peer.start()
+    assert not simulation.world.run_until(lambda: peer.version == "1", 10)
 
 
 def test_backup_from_before_a_reverted_upgrade_does_not_follow_half_of_the_members():
     simulation, (restored, other) = start_simulation(2)
     simulation.upgrades.start_upgrade([restored, other], 2)
-    backup = restored.upgrade_file, restored.approvals, restored.ready_sequence
+    backup = restored.upgrade_file, restored.approvals
     assert simulation.world.run_until(lambda: restored.version == other.version == "1", 30)
     restored.stop()
     restored.stage_upgrade(None)
     restored.install_version("0")
-    restored.upgrade_file, restored.approvals, restored.ready_sequence = backup
+    restored.upgrade_file, restored.approvals = backup
     restored.start()
     assert not simulation.world.run_until(lambda: restored.version == "1", 30)

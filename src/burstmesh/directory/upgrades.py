@@ -1,6 +1,5 @@
 """The upgrade that a lab has staged, and those that its peer has applied."""
 
-import contextlib
 from pathlib import Path
 from typing import Literal, Self
 
@@ -9,11 +8,9 @@ from msgspec.structs import replace
 from burstmesh.config.approvals import Approval, ApprovalSet
 from burstmesh.config.run import Section
 from burstmesh.config.toml import load_optional_toml
-from burstmesh.durable_files import remove_file, replace_shared_file
 from burstmesh.errors import InputError
 
 UPGRADE_FILE_NAME = "upgrades.toml"
-READY_FILE_NAME = "ready-upgrade"
 
 
 class Upgrade(Section, frozen=True, kw_only=True):
@@ -69,19 +66,3 @@ class UpgradeFile(Section, frozen=True, kw_only=True):
 
 def load_upgrades(peer_directory: Path) -> UpgradeFile:
     return load_optional_toml(peer_directory / UPGRADE_FILE_NAME, UpgradeFile) or UpgradeFile()
-
-
-def save_ready_sequence(peer_directory: Path, sequence: int | None) -> None:
-    """None removes the file. It only shortens a suspension, so a failure is no error."""
-    with contextlib.suppress(InputError):
-        if sequence is None:
-            remove_file(peer_directory / READY_FILE_NAME)
-        else:
-            replace_shared_file(peer_directory / READY_FILE_NAME, str(sequence).encode())
-
-
-def load_ready_sequence(peer_directory: Path) -> int | None:
-    """Return the `sequence` of the upgrade for which the peer was ready when it stopped."""
-    with contextlib.suppress(OSError, ValueError):
-        return int((peer_directory / READY_FILE_NAME).read_bytes())
-    return None

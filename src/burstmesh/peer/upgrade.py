@@ -9,8 +9,7 @@ that runs the new version counts as ready.
 
 A backup may have an upgrade that its lab has since withdrawn. The members' ledgers record that,
 but may be restored too. So an upgrade without its marker in /dev/shm is *suspended*: the peer does
-not offer it, and only follows a majority that already runs the new version. A peer that was ready
-when it stopped counts itself in that majority, since the others may have relied on it.
+not offer it, and only follows a majority that already runs the new version.
 """
 
 import contextlib
@@ -94,8 +93,6 @@ class Upgrader:
         """`run_id` tells a run from its forks, whose members have the same keys."""
         self.reported_version = node.settings.version
         """That of the peer's next start, if its lab has gone back from the running one."""
-        self.save_readiness: Callable[[int | None], None] = lambda sequence: None
-        """Receives the upgrade's sequence before this peer reports `ready`, and None afterwards."""
         self._runtime, self._node, self._start_check = runtime, node, start_check
         self._own_id, self._run_id = get_approver_id(own_member), run_id
         self._reports: dict[str, tuple[UpgradeReport, float]] = {}
@@ -107,15 +104,11 @@ class Upgrader:
         self._check: Future[str] | None = None
         self._checked_at = -math.inf
         self._check_error: str | None = None
-        self._is_due = self._is_ready = self._is_suspended = self._was_ready = False
+        self._is_due = self._is_ready = self._is_suspended = False
         node.on_upgrade_report = self._handle_report
 
     def stage_upgrade(
-        self,
-        upgrade: Upgrade | None,
-        sequence: int,
-        is_suspended: bool = False,
-        was_ready: bool = False,
+        self, upgrade: Upgrade | None, sequence: int, is_suspended: bool = False
     ) -> None:
         """None withdraws the staged one. Raise InputError if the others may rely on that."""
         if self._is_ready and upgrade != self._staged:
@@ -125,7 +118,7 @@ class Upgrader:
             )
         self._staged, self._check, self._checked_at = upgrade, None, -math.inf
         self._sequence, self._check_error = sequence, None
-        self._is_suspended, self._was_ready = is_suspended, was_ready
+        self._is_suspended = is_suspended
         if upgrade and is_suspended:
             logger.warning(
                 "the staged upgrade to version %s counts toward no majority, since this machine "
@@ -142,14 +135,10 @@ class Upgrader:
         if self._staged and not self._is_ready:
             self._check_withdrawal(self._staged)
         if self._staged and self._is_suspended:
-            states: tuple[UpgradeState, ...] = ("ready",) if self._was_ready else ()
-            self._is_suspended = not self._has_majority(self._staged, states)
-        was_ready = self._is_ready
+            self._is_suspended = not self._has_majority(self._staged, ())
         is_executable = (
             self._staged and not self._is_suspended and self._advance_checks(self._staged, now)
         )
-        if self._is_ready != was_ready:
-            self.save_readiness(self._sequence if self._is_ready else None)
         if self._staged or any(report.offer for report in self._list_reports()):
             self._node.neighbors.broadcast(self._create_report())
         return self._staged if is_executable else None

@@ -19,12 +19,7 @@ from burstmesh.config.members import Member
 from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.sockets import serve_socket
-from burstmesh.directory.upgrades import (
-    UpgradeFile,
-    load_ready_sequence,
-    load_upgrades,
-    save_ready_sequence,
-)
+from burstmesh.directory.upgrades import UpgradeFile, load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.monitoring.status import PeerStatus
 from burstmesh.peer.control.requests import (
@@ -56,10 +51,7 @@ class RunningStore(DecisionStore):
         self._outstanding_sequence: int | None = None
         upgrades = load_upgrades(directory)
         is_suspended = not is_latest_upgrade(directory, upgrades)
-        staged, sequence = upgrades.get_staged(get_version()), upgrades.sequence
-        was_ready = load_ready_sequence(directory) == sequence
-        upgrader.stage_upgrade(staged, sequence, is_suspended, was_ready)
-        upgrader.save_readiness = partial(save_ready_sequence, directory)
+        upgrader.stage_upgrade(upgrades.get_staged(get_version()), upgrades.sequence, is_suspended)
         self.add_approvals(load_all_approvals(directory))
 
     def write_file(self, path: Path, content: bytes) -> None:

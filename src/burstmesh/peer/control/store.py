@@ -8,13 +8,7 @@ from burstmesh.config.toml import format_toml
 from burstmesh.directory import host_evidence
 from burstmesh.directory.approval_files import add_stored_approvals, load_all_approvals
 from burstmesh.directory.members import read_membership
-from burstmesh.directory.upgrades import (
-    UPGRADE_FILE_NAME,
-    Upgrade,
-    UpgradeFile,
-    load_upgrades,
-    save_ready_sequence,
-)
+from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, Upgrade, UpgradeFile, load_upgrades
 from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.peer.token_markers import mark_staged_upgrade
@@ -55,7 +49,6 @@ class DecisionStore:
     def save_upgrades(self, upgrades: UpgradeFile, version: str) -> None:
         """`version` is the one that the lab has decided to run at present."""
         mark_staged_upgrade(self.directory, upgrades)
-        save_ready_sequence(self.directory, None)
         self._write_upgrades(upgrades)
 
     def record_applied_upgrade(self, upgrade: Upgrade) -> None:
@@ -63,7 +56,6 @@ class DecisionStore:
         upgrades = load_upgrades(self.directory).apply_upgrade(upgrade)
         self._write_upgrades(upgrades)
         mark_staged_upgrade(self.directory, upgrades)
-        save_ready_sequence(self.directory, None)
 
     def readmit_host(self, host_name: str | None) -> None:
         copy_directory = find_digest_directory(self.directory)

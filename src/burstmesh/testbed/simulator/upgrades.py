@@ -25,8 +25,6 @@ class UpgradablePeer(SimulatedPeer):
     staged_upgrades: frozenset[Upgrade] = frozenset()
     """All that its lab has ever staged."""
     on_upgrade: Callable[["UpgradablePeer", Upgrade], None]
-    ready_sequence: int | None = None
-    """The content of the file READY_FILE_NAME."""
     _upgrade_sequence = 0
     _marked_sequence: int | None = None
     """That of the staged upgrade's marker in /dev/shm."""
@@ -45,7 +43,6 @@ class UpgradablePeer(SimulatedPeer):
             self.add_approvals(self.upgrade_file.create_withdrawal(get_approver_id(self.member)))
         self.upgrade_file = UpgradeFile(staged=upgrade, sequence=self._upgrade_sequence)
         self._marked_sequence = self._upgrade_sequence if upgrade else None
-        self.ready_sequence = None
         if upgrade:
             self.staged_upgrades |= {upgrade}
 
@@ -62,16 +59,11 @@ class UpgradablePeer(SimulatedPeer):
             upgrades = self.upgrade_file
             is_suspended = self._marked_sequence != upgrades.sequence
             staged = upgrades.get_staged(self.version)
-            was_ready = self.ready_sequence == upgrades.sequence
-            upgrader.stage_upgrade(staged, upgrades.sequence, is_suspended, was_ready)
-            upgrader.save_readiness = self._save_readiness
+            upgrader.stage_upgrade(staged, upgrades.sequence, is_suspended)
             self.upgrader, self.host.version = upgrader, self.version
             self.host.create_note = upgrader.create_note
             self.host.handle_note = upgrader.handle_note
             self._poll_upgrade()
-
-    def _save_readiness(self, sequence: int | None) -> None:
-        self.ready_sequence = sequence
 
     def _start_check(self, program: str) -> Future[str]:
         check: Future[str] = Future()
@@ -87,7 +79,7 @@ class UpgradablePeer(SimulatedPeer):
                 return
             self.on_upgrade(self, upgrade)
             self.upgrade_file = self.upgrade_file.apply_upgrade(upgrade)
-            self._marked_sequence = self.ready_sequence = None
+            self._marked_sequence = None
             self.install_version(upgrade.new_version)
 
 
