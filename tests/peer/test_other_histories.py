@@ -31,6 +31,31 @@ def test_member_with_an_abandoned_history_exits_and_the_majority_stays(tmp_path)
             assert all(peer.has_step(5) for peer in majority)
 
 
+def test_two_peers_that_contradict_each_other_report_a_stall(tmp_path):
+    _, stale = peers = create_mesh(tmp_path, [1, 0]).peers
+    for step in (2, 5):
+        with run_peers(peers, until_step=step):
+            pass
+        for peer in peers:
+            copy_directory(peer.directory, tmp_path / f"backup-{peer.name}-{step}")
+    for peer in peers:
+        copy_directory(tmp_path / f"backup-{peer.name}-2", peer.directory)
+        approve_rate(peer, 4)
+    with run_peers(peers, until_step=5):
+        pass
+    copy_directory(tmp_path / f"backup-{stale.name}-5", stale.directory)
+
+    def is_contradiction_reported(peer):
+        status = peer.get_status()
+        if not status or "log contradicts" not in status.waiting_for:
+            return False
+        assert (status.state, status.is_current) == ("stalled", False)
+        return True
+
+    with run_peers([], until_step=5, other_peers=peers):
+        wait_until(lambda: all(map(is_contradiction_reported, peers)))
+
+
 def test_peers_with_equal_keys_and_another_founders_id_link_only_with_one_file(tmp_path):
     first, second = peers = create_mesh(tmp_path, [1, 0]).peers
     text = (path := second.directory / FOUNDERS_FILE_NAME).read_text()

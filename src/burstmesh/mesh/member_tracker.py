@@ -74,4 +74,5 @@ class MemberTracker:
 
     def build_report(self) -> MembershipReport:
         missed_changes = self._membership.list_missed_changes(self._neighbors.received.values())
-        return MembershipReport(self._membership.step, missed_changes)
+        is_lone = len(self._membership.members) == 1
+        return MembershipReport(self._membership.step, missed_changes, is_lone)

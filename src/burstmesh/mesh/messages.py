@@ -253,6 +253,8 @@ class MembershipReport(_Report, frozen=True):
     step: int = 0
     missed_changes: dict[int, bytes] = msgspec.field(default_factory=dict)
     """See `Membership.list_missed_changes`."""
+    is_lone: bool = False
+    """The list of `step` has one member."""
 
 
 class PoolReport(_Report, frozen=True):

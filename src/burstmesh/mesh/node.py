@@ -156,6 +156,9 @@ class MeshNode:
     def is_ready(self) -> bool:
         return self.consensus.state.is_recovered and not (self.disk.error or self.replica.fault)
 
+    def list_unresolved_contradictions(self) -> list[str]:
+        return self._fetches.head_comparison.list_unresolved_contradictions()
+
     def start(self) -> None:
         self.driver.start_step()
         self.ticker.start_tick()

@@ -191,7 +191,8 @@ class Monitor:
         is_caught_up = node.catch_up.known_step <= node.replica.step
         is_diverged = (state := self._get_state()) == "diverged"
         is_impaired = node.replica.fault or node.leadership.is_slow or is_diverged
-        is_impaired = is_impaired or was_receiving_paused()
+        is_contradicted = bool(node.list_unresolved_contradictions())
+        is_impaired = is_impaired or was_receiving_paused() or is_contradicted
         evaluated = self._get_evaluated_record()
         lagging = node.leadership.find_lagging_labs(node.get_peers())
         return PeerStatus(
@@ -238,6 +239,8 @@ class Monitor:
         node = self._node
         if self.divergence or (node.is_finished and node.faults.loss_halt.verdict):
             return "diverged"
+        if node.list_unresolved_contradictions():
+            return "stalled"
         if self._is_paused():
             return "paused"
         is_recovered = node.consensus.state.is_recovered
@@ -329,6 +332,8 @@ class Monitor:
     def _describe_wait(self) -> str:
         if self.divergence:
             return f"a rescue: {self.divergence}"
+        if names := self._node.list_unresolved_contradictions():
+            return f"a majority: this peer's log contradicts that of {', '.join(names)}"
         if was_receiving_paused() and not self._node.disk.error:
             return "the disk: it refuses spill files, so this peer receives no sums"
         return describe_wait(self._node, self._pool.get_status().waiting_for or "")

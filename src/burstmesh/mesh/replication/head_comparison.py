@@ -44,6 +44,13 @@ class HeadComparison:
     def handle_link_close(self, name: str) -> None:
         self._contradictions.pop(name, None)
 
+    def list_unresolved_contradictions(self) -> list[str]:
+        """Return the members that contradict this peer's log, unless a majority does not."""
+        context, names = self._context, self._context.membership.names
+        opponents = [name for name in names if self._contradictions.get(name)]
+        supporters = {context.settings.name, *context.neighbors.reachable}.difference(opponents)
+        return opponents if len(supporters.intersection(names)) < get_majority(len(names)) else []
+
     def is_fetch_refused(self, requester: str) -> bool:
         """Return whether a reply would end `requester`, although it may belong to a majority."""
         if not self._contradictions.get(requester):
@@ -51,7 +58,11 @@ class HeadComparison:
         membership, neighbors = self._context.membership, self._context.neighbors
         heartbeat = neighbors.received.get(requester)
         # A former lone member that has trained apart learns that only from a fetched record.
-        if heartbeat and heartbeat.membership.step < membership.step:
+        if (
+            heartbeat
+            and heartbeat.membership.is_lone
+            and heartbeat.membership.step < membership.step
+        ):
             return False
         names, reachable = membership.names, neighbors.reachable
         other_count = sum(

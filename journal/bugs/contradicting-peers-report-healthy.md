@@ -1,0 +1,10 @@
+# Two peers that contradicted each other both reported healthy or finished
+
+- **Found by** an independent tester (a model).
+- **Symptom:** one of two members restored an abandoned history of equal length. Each logged a warning, but both were current, with different checksums.
+- **Cause:** one opponent is no majority of two, and a contradiction without a majority had no effect on the status.
+- **Fix:** a peer that a member contradicts, and that reaches no majority without such members, is stalled and not current. `status` names them.
+- **Cost:** up to three passes over the members for each status; not measured.
+- **Limit:** only the status has changed. Neither peer exits, and the restored one still recovers from the other. Of two histories of different length,
+  only the peer with the longer one sees the contradiction. If both have equal weights, the log can still call a member's machine faulty.
+- **Test:** `test_two_peers_that_contradict_each_other_report_a_stall`.
