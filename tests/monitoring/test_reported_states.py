@@ -240,6 +240,7 @@ def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
     monitor._is_paused.return_value, monitor._stall_timeout = False, StallTimeout(now)
     node = monitor._node
     node.is_finished, node.get_peers.return_value = False, {"a": heartbeat}
+    node.list_unresolved_contradictions.return_value = []
     with patch("burstmesh.monitoring.monitor.time", Mock(monotonic=lambda: now)):
         for duration_s in durations_s:
             set_cause(earlier_cause)
