@@ -334,3 +334,28 @@ def test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return(faul
         simulated.start_worker(machine)
     simulated.wait_until(lambda: simulated.failures or simulated.pool.get_status().suspect_hosts)
     assert bool(simulated.failures) == (fault == "exit")
+
+
+def test_a_divergence_is_reported_although_remote_workers_never_finish_its_audit():
+    def add_failure(worker, *_):
+        if worker.compute and worker.machine is peer_machine:
+            worker.compute.next_error = GradientRangeError(0)
+
+    simulated = PilotPool(1, [], has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    peer_machine = simulated.add_local_workers(1)
+    simulated.run_step()
+    machine = simulated.add_machine(0)
+    machine.cost_factor, machine.cpu_set, machine.core_count = 12, CpuSet("slow", 1), 1
+    simulated.start_worker(machine)
+    simulated.launcher.on_message = simulated.launcher.verifier_launcher.on_message = add_failure
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["range_error"] > 1)
+    for _ in range(200):
+        if simulated.failures:
+            break
+        oldest_worker = simulated.list_workers(machine)[0]
+        simulated.start_worker(machine)
+        oldest_worker.stop("killed")
+        simulated.advance_time(SHARD_S)
+    assert simulated.counters["death"] > 3 and simulated.failures

@@ -100,6 +100,8 @@ class Audit:
     """The repetition on a worker of the pool."""
     deadline: float | None = None
     """When the awaited repetition is late."""
+    failure_deadline: float | None = None
+    """Until then, a failure that only the peer's machine has computed waits for a remote host."""
     restart_deadline: float | None = None
     """When it stops waiting for remote workers to restart. Later restarts do not postpone that."""
 

@@ -27,7 +27,7 @@ from burstmesh.data.shard_rows import has_targets
 from burstmesh.pool.audits.audit import Audit, Result, Verdict
 from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.outliers import OUTLIER_FACTOR, NormHistory, NormReference
-from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.audits.rotation import MAX_TIMEOUT_FACTOR, SampleRotation
 from burstmesh.pool.audits.terms import Term, TermTable
 from burstmesh.pool.audits.ties import TieBreaker
 from burstmesh.pool.audits.verifier import Verifier
@@ -689,8 +689,10 @@ class Auditor:
                 self._manager.ledger.add_confirmation(worker, self._manager.list_computing())
 
     def _awaits_remote_result(self, audit: Audit) -> bool:
+        now, timeout_s = self._context.get_time(), self._scheduler.get_audit_timeout_s()
+        audit.failure_deadline = audit.failure_deadline or now + MAX_TIMEOUT_FACTOR * timeout_s
         if audit.task is not None and self._has_pending_host(audit):
-            return True
+            return now < audit.failure_deadline
         is_local = all(map(self._manager.is_on_peer_machine, audit.list_parties()))
         return is_local and audit.assignment in self._open and self._awaits_restart(audit)
 

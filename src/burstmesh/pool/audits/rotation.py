@@ -14,7 +14,7 @@ _UNCONFIRMED_STEP = -(1 << 40)
 """Makes a machine overdue at its first task."""
 _MAX_SAMPLE_STEPS = 16
 """How long a slow verifier may take for a sample of a pool's only machine."""
-_MAX_TIMEOUT_FACTOR = 16
+MAX_TIMEOUT_FACTOR = 16
 """A host that needs even longer for an audit counts as hung."""
 
 
@@ -59,8 +59,8 @@ class SampleRotation:
 
     def extend_local_timeout(self) -> bool:
         """Return False at the limit. Otherwise the peer's machine stays overdue."""
-        is_below_limit = self.local_timeout_factor < _MAX_TIMEOUT_FACTOR
-        self.local_timeout_factor = min(2 * self.local_timeout_factor, _MAX_TIMEOUT_FACTOR)
+        is_below_limit = self.local_timeout_factor < MAX_TIMEOUT_FACTOR
+        self.local_timeout_factor = min(2 * self.local_timeout_factor, MAX_TIMEOUT_FACTOR)
         return is_below_limit
 
     def add_sample_verdict(self, audit: Audit, was_cancelled: bool) -> None:
