@@ -12,6 +12,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.pytorch.custom_weights import export_custom_model, sample_initial_logits
+from burstmesh.model.pytorch.private_modules import create_private_modules
 from burstmesh.planning import kernel_speed
 from tests.model.test_custom_stages import VOCAB_SIZE, WIDTH, Function
 from tests.support.tasks import create_run
@@ -55,6 +56,16 @@ def test_check_export_and_load_change_no_shared_tensor(run, tmp_path):
     assert np.array_equal(create_initial_weights(tuned_run, layout), 2 * weights)
     assert describe_shared_tensors() == expected
     assert np.array_equal(create_initial_weights(run, layout), weights)
+
+
+def test_only_the_used_rows_of_a_larger_table_are_copied(run):
+    table = torch.arange(100.0 * VOCAB_SIZE * WIDTH).view(-1, WIDTH)
+    SHARED["table"] = table[3 : 3 + VOCAB_SIZE]
+    with create_private_modules(run) as modules:
+        weight = modules[0].weight
+        assert torch.equal(weight, SHARED["table"])
+        assert weight.data_ptr() != SHARED["table"].data_ptr()
+        assert weight.untyped_storage().nbytes() < 2 * weight.nbytes
 
 
 def test_refusal_changes_no_shared_tensor(run):

@@ -11,6 +11,8 @@ from torch import Tensor, nn
 from burstmesh.config.run import RunConfig
 from burstmesh.model.pytorch.factory_modules import create_seeded_modules, list_constants
 
+_ALIGNMENT_BYTES = 64
+
 
 @contextmanager
 def create_private_modules(run: RunConfig) -> Iterator[nn.Sequential]:
@@ -40,10 +42,22 @@ def _copy_storages(written: list[Tensor], tensors: list[Tensor]) -> None:
     for tensor in tensors:
         groups[_get_storage_key(tensor)].append(tensor)
     for key in dict.fromkeys(filter(None, map(_get_storage_key, written))):
-        storage = groups[key][0].untyped_storage().clone()  # type: ignore[no-untyped-call]
+        # The tensors may be a few rows of a large table.
+        starts, ends = zip(*map(_get_byte_range, groups[key]), strict=True)
+        start = min(starts) // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES
+        storage = groups[key][0].untyped_storage()[start : max(ends)].clone()
         for tensor in groups[key]:
-            offset = tensor.storage_offset()
+            offset = tensor.storage_offset() - start // tensor.element_size()
             tensor.data = tensor.data.set_(storage, offset, tensor.shape, tensor.stride())
+
+
+def _get_byte_range(tensor: Tensor) -> tuple[int, int]:
+    start, dimensions = (
+        int(tensor.storage_offset()),
+        zip(tensor.shape, tensor.stride(), strict=True),
+    )
+    span = 1 + sum((size - 1) * stride for size, stride in dimensions) if tensor.numel() else 0
+    return start * tensor.element_size(), (start + span) * tensor.element_size()
 
 
 def _get_storage_key(tensor: Tensor) -> tuple[int, int] | None:
