@@ -8,9 +8,9 @@ from tests.pool.test_outlier_references import report_remote_medians
 from tests.support.faulty_hosts import PilotPool, scale_values
 
 
-def create_pool(get_bits=lambda _: 12, batch_sequences=8):
-    """The pool has one host, and one shard of each step. It takes no samples."""
-    simulated = PilotPool(1, [1], get_bits=get_bits, audit_fraction=0)
+def create_pool(get_bits=lambda _: 12, batch_sequences=8, task_count=1):
+    """The pool has one host, and one shard for each task. It takes no samples."""
+    simulated = PilotPool(task_count, [task_count], get_bits=get_bits, audit_fraction=0)
     model = simulated.scaled_model
     model.run = replace(model.run, batch=BatchConfig(sequences=batch_sequences))
     simulated.pool.set_run(model.run)
@@ -74,8 +74,8 @@ def test_a_real_gradual_rise_needs_one_audit_unless_other_labs_report_it(
     assert simulated.counters["verification"] == audit_count
 
 
-@pytest.mark.parametrize(("batch_sequences", "audit_count"), [(8, 1), (1, 0)])
-def test_tiny_medians_of_another_lab_cost_one_audit_unless_the_pool_has_most_shards(
+@pytest.mark.parametrize(("batch_sequences", "audit_count"), [(8, 8), (1, 0)])
+def test_tiny_medians_of_another_lab_cost_an_audit_a_step_unless_the_pool_has_most_shards(
     batch_sequences, audit_count
 ):
     simulated = create_pool(batch_sequences=batch_sequences)
@@ -89,7 +89,7 @@ def test_tiny_medians_of_another_lab_cost_one_audit_unless_the_pool_has_most_sha
 def test_a_spike_in_all_labs_needs_one_audit_and_hides_no_later_growing_error():
     simulated = create_pool(lambda step: 12 if step == 1 else 22)
     for _ in range(2):
-        report = simulated.pool.norms.reports[0]
+        report = simulated.pool.norms.reports[-1]
         report_scaled_medians(simulated, report, 1)
         simulated.run_step()
     assert simulated.counters["verification"] == 1
@@ -98,3 +98,20 @@ def test_a_spike_in_all_labs_needs_one_audit_and_hides_no_later_growing_error():
         report_scaled_medians(simulated, report, 1)
         outcomes.append(is_error_detected(simulated, factor))
     assert outcomes == [False, False, True]
+
+
+def test_an_error_that_begins_right_after_a_real_spike_is_an_outlier():
+    simulated = create_pool(lambda step: 22 if step == 2 else 12)
+    report = simulated.pool.norms.reports[-1]
+    report_scaled_medians(simulated, report, 1)
+    simulated.run_step()
+    assert simulated.counters["verification"] == 1
+    report_scaled_medians(simulated, report, 1)
+    assert is_error_detected(simulated, 256)
+
+
+def test_one_audit_confirms_a_real_spike_in_all_tasks_of_a_step():
+    simulated = create_pool(lambda step: 22 if step == 2 else 12, task_count=4)
+    report_scaled_medians(simulated, simulated.pool.norms.reports[-1], 1)
+    simulated.run_step()
+    assert simulated.counters["verification"] == 1

@@ -81,6 +81,8 @@ class _AssignmentAudits:
     """With the audit of each column, by the attempts' ids."""
     lacks_reference: bool = False
     """Faulty hosts could set the medians, so the totals wait for an audit of the largest terms."""
+    confirmed_outliers: list[Audit] = field(default_factory=list)
+    """They show a real spike, so they raise the drift limits, but only for this assignment."""
 
     def update_outliers(self, audits: Iterable[Audit], drift_limits: tuple[float, float]) -> None:
         """Compare the whole norms of complete results.
@@ -91,6 +93,9 @@ class _AssignmentAudits:
         get_limits = cache(self.norms.get_whole_limits)
         norms = [norm for audit in self.audits.values() if (norm := audit.terms.gradient_norm)]
         max_loss, max_norm = drift_limits
+        for audit in self.confirmed_outliers:
+            max_loss = max(max_loss, OUTLIER_FACTOR * audit.terms.loss_norm)
+            max_norm = max(max_norm, OUTLIER_FACTOR * audit.terms.gradient_norm)
         max_norm = min(max_norm, OUTLIER_FACTOR * median_low(norms or [0.0]))
         for audit in audits:
             terms = audit.terms
@@ -668,9 +673,10 @@ class Auditor:
         audit.confirmed = audit.assignment.gradient_indices
         if audit.is_outlier and (state := self._open.get(audit.assignment)):
             state.norms.add_confirmed_terms(audit.original.terms)
-            run, assignment = self._context.run, audit.assignment
-            self._shared.norms.add_confirmed_outlier(run, assignment.step, audit.terms)
-            self._update_outliers(assignment, [a for a in state.audits.values() if a.is_outlier])
+            self._shared.norms.add_confirmed_outlier(audit.terms)
+            state.confirmed_outliers.append(audit)
+            outliers = [other for other in state.audits.values() if other.is_outlier]
+            self._update_outliers(audit.assignment, outliers)
             others = [other for other in state.audits.values() if other.terms.gradient_norm]
             if audit.is_outlier and others:
                 smallest = min(others, key=lambda other: other.terms.gradient_norm)

@@ -86,32 +86,17 @@ class _DriftLimit:
     """Limits the loss, or the whole gradient norm, over many steps. Only an audit raises it.
 
     A pool's medians are unaudited, so an error that grows gradually raises each next reference.
-    `remote_limit` is that of other labs' medians, or 0 if none applies.
     """
 
     def __init__(self) -> None:
-        self._lowest_median = math.inf
-        """Since the latest confirmed outlier."""
-        self._remote_factor = 1.0
-        """By how much a confirmed outlier and all later medians have exceeded other labs' medians.
-        Those may be too low, which must not cost an audit in every step."""
+        self.limit = math.inf
+        """From the lowest median since the latest confirmed outlier."""
 
-    def get_limit(self, remote_limit: float) -> float:
-        own_limit = OUTLIER_FACTOR * self._lowest_median
-        if not remote_limit:
-            return own_limit
-        return max(remote_limit, min(own_limit, self._remote_factor * remote_limit))
+    def add_median(self, norm: float) -> None:
+        self.limit = min(self.limit, OUTLIER_FACTOR * norm or math.inf)
 
-    def add_median(self, norm: float, remote_limit: float) -> None:
-        if norm:
-            self._lowest_median = min(self._lowest_median, norm)
-        if norm and remote_limit:
-            self._remote_factor = min(self._remote_factor, OUTLIER_FACTOR * norm / remote_limit)
-
-    def add_confirmed_norm(self, norm: float, remote_limit: float) -> None:
-        self._lowest_median = max(self._lowest_median, norm)
-        if remote_limit:
-            self._remote_factor = max(self._remote_factor, OUTLIER_FACTOR * norm / remote_limit)
+    def add_confirmed_norm(self, norm: float) -> None:
+        self.limit = max(self.limit, OUTLIER_FACTOR * norm)
 
 
 class NormHistory:
@@ -148,14 +133,12 @@ class NormHistory:
             gradient_norm = math.hypot(*(norm for index, norm in medians.items() if index))
             report = MedianReport(step, _hash_scale(run, step), loss_norm, gradient_norm)
             self.reports = (*[r for r in self.reports if r.step != step][-1:], report)
-            remote_loss_limit, remote_gradient_limit = self.get_remote_limits(run, step)
-            self._loss_drift.add_median(loss_norm, remote_loss_limit)
-            self._gradient_drift.add_median(gradient_norm, remote_gradient_limit)
+            self._loss_drift.add_median(loss_norm)
+            self._gradient_drift.add_median(gradient_norm)
 
-    def add_confirmed_outlier(self, run: RunConfig, step: int, terms: TaskTerms) -> None:
-        remote_loss_limit, remote_gradient_limit = self.get_remote_limits(run, step)
-        self._loss_drift.add_confirmed_norm(terms.loss_norm, remote_loss_limit)
-        self._gradient_drift.add_confirmed_norm(terms.gradient_norm, remote_gradient_limit)
+    def add_confirmed_outlier(self, terms: TaskTerms) -> None:
+        self._loss_drift.add_confirmed_norm(terms.loss_norm)
+        self._gradient_drift.add_confirmed_norm(terms.gradient_norm)
 
     def get_drift_limits(self, run: RunConfig, step: int, shard_count: int) -> tuple[float, float]:
         """Return limits on the loss and the gradient norm that no unaudited own median raises.
@@ -164,9 +147,7 @@ class NormHistory:
         """
         has_majority = 2 * shard_count > run.get_settings(step).batch.sequences
         loss_limit, gradient_limit = (0, 0) if has_majority else self.get_remote_limits(run, step)
-        return self._loss_drift.get_limit(loss_limit), self._gradient_drift.get_limit(
-            gradient_limit
-        )
+        return loss_limit or self._loss_drift.limit, gradient_limit or self._gradient_drift.limit
 
     def get_remote_limits(self, run: RunConfig, step: int) -> tuple[float, float]:
         """Return the limits that other labs' medians set on the loss and on the gradient norm.
