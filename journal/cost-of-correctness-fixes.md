@@ -19,6 +19,15 @@ The same comparison at commit 6be42e12, which adds the later fixes of audits, st
 | Muon with the gradient delay | 24.4, 24.8, 46.0, 28.2 | 25.6, 30.3, 38.1, 29.1 |
 
 The medians differ by 9% and 12%, which is within the earlier commit's range. In the third pair, the virtual CPUs waited over 140 s for their host.
+
+At commit 3da4a9f3, which adds a peer's checks of its own inputs and further limits on outliers:
+
+| Seconds | 4aa466f6 | 3da4a9f3 |
+|---|---|---|
+| AdamW | 24.5, 19.6, 25.8 | 24.9, 26.6, 26.4 |
+| Muon with the gradient delay | 31.8, 37.9, 31.3 | 28.3, 35.0, 32.8 |
+
+The medians differ by 8% and 3%, and single runs of one commit by up to 32%.
 [One run at full size](time-breakdown.md) has the cost of auditing a pool's first step.
 
 ## `prepare`

@@ -249,3 +249,8 @@ A model that had written none of these changes compared them with that commit, a
 | test_log.py expects abbreviated records of checkpoints | As strict: the condition is exact, and the checkpoint is still restored |
 | `test_a_pilot_yields_its_extra_processes_to_another_pilots_claim` is newer than that commit. It first required that the aggregators return | Accepted: a pilot now only gives up processes. Its added sleep lets a wrong return show |
 | test_tokenizer_fidelity.py, test_doctor.py, test_joining.py, test_versions.py, test_weight_segments.py | As strict or stricter. Version 5 keeps its shifts |
+
+## A limit on cost that a fix has raised
+
+`test_tiny_medians_of_another_lab_cost_an_audit_a_step_unless_the_pool_has_most_shards` first allowed one audit in eight steps, and now expects eight. An independent
+tester (a model) judged that looser. The rule that saved those audits [let outliers commit](bugs/growing-error-raises-its-own-limit.md), so they are that fix's cost.

@@ -8,6 +8,7 @@
   That tester's replacement, with 0.08 cores, needs longer, so its run still halts after those 30 s.
 - **Failed attempt.** The first wait had no limit. That tester killed each remote worker before its result, and a run that had really diverged never halted.
 - **Still open.** A remote worker that is paused for 2 s is neither usable nor being replaced, so the run halts. No wait for a silent worker was tried.
-- **Cost.** A run that has really diverged halts one task of that host later.
+- **Cost.** A run that has really diverged halts one task of that host later. If its workers keep dying, that took 40 s and 274 s in two runs, and by the code it can take
+  about 7 minutes with the tester's first set-up, which had halted after 16 s.
 - **Test.** `test_a_failure_on_the_peers_machine_waits_for_the_result_of_a_slow_host`, and `test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return`, whose case `pause` is expected to fail.
   `test_a_divergence_is_reported_although_remote_workers_never_finish_its_audit` has the limit.

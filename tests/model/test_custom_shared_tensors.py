@@ -68,6 +68,47 @@ def test_only_the_used_rows_of_a_larger_table_are_copied(run):
         assert weight.untyped_storage().nbytes() < 2 * weight.nbytes
 
 
+def create_stages_with_sliced_buffers(_):
+    positions = torch.arange(100.0 * WIDTH).sin().view(-1, WIDTH)
+    blocks = [
+        Function(lambda stage, hidden: hidden + stage.offset, offset=positions[:1]) for _ in "ab"
+    ]
+    return [nn.Embedding(VOCAB_SIZE, WIDTH), *blocks, nn.Linear(WIDTH, VOCAB_SIZE)]
+
+
+def test_export_with_two_equal_slices_as_buffers_loads(tmp_path):
+    factory = f"{__name__}:create_stages_with_sliced_buffers"
+    layout = get_layout(run := create_run("full", family="custom", factory=factory))
+    export_custom_model(run, layout, weights := create_initial_weights(run, layout), tmp_path)
+    tuned_run = replace(run, model=replace(run.model, init_from=str(tmp_path)))
+    assert np.array_equal(create_initial_weights(tuned_run, layout), weights)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one copy spans both slices")
+def test_rows_between_two_slices_of_a_table_are_not_copied(run):
+    table = torch.ones(100 * VOCAB_SIZE, WIDTH)
+    SHARED["table"], SHARED["scale"] = table[:VOCAB_SIZE], nn.Parameter(table[-1])
+    with create_private_modules(run) as modules:
+        assert modules[0].weight.untyped_storage().nbytes() < table.nbytes / 2
+
+
+def create_stages_with_overlapping_slices(_):
+    values = np.ones(WIDTH + 1, np.float32)
+    scale, offset = (nn.Parameter(torch.from_numpy(view)) for view in (values[1:], values[:-1]))
+    stage = Function(
+        lambda stage, hidden: hidden * stage.scale + stage.offset, scale=scale, offset=offset
+    )
+    return [nn.Embedding(VOCAB_SIZE, WIDTH), stage, nn.Linear(WIDTH, VOCAB_SIZE)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each gets its own copy")
+def test_parameters_from_overlapping_slices_of_an_array_are_refused():
+    factory = f"{__name__}:create_stages_with_overlapping_slices"
+    run = create_run("full", family="custom", factory=factory)
+    with pytest.raises(InputError, match="memory"):
+        create_initial_weights(run, get_layout(run))
+
+
 def test_refusal_changes_no_shared_tensor(run):
     SHARED["offset"] = SHARED["table"][0]
     expected = describe_shared_tensors()

@@ -280,6 +280,23 @@ def test_factory_whose_parameter_order_depends_on_the_process_is_refused(tmp_pat
     assert "factory_parameters differs between processes" in result.stderr
 
 
+@pytest.mark.parametrize("seed", ["", "0"])
+def test_factory_with_an_unseeded_embedding_row_is_refused(tmp_path, run_path, seed):
+    (tmp_path / "lab_model.py").write_text(
+        "import numpy as np\n"
+        "from torch import nn\n"
+        f"GENERATOR = np.random.default_rng({seed})\n"
+        "def create_stages(model):\n"
+        "    embedding = nn.Embedding(model.vocab_size + 1, 8)\n"
+        "    embedding.weight.data[-1] = GENERATOR.normal()\n"
+        "    return [embedding, nn.Linear(8, model.vocab_size)]\n"
+    )
+    reference = ["reference", run_path, "--dir", tmp_path / "reference", "--until-step", 0]
+    environment = {"PYTHONPATH": str(tmp_path)}
+    result = run_cli(*reference, environment=environment, expected_status=0 if seed else 2)
+    assert ("the initial weights differ between processes" in result.stderr) == (not seed)
+
+
 def test_factory_whose_buffer_depends_on_the_process_is_refused(tmp_path, run_path):
     block = (
         "class Block(nn.BatchNorm1d):\n"

@@ -162,7 +162,8 @@ def test_the_smallest_budget_covers_the_first_start_of_a_custom_model(tmp_path, 
 
 
 def test_one_process_at_a_time_builds_a_whole_custom_model(tmp_path, monkeypatch):
-    run = SimpleNamespace(model=SimpleNamespace(factory="model:create_stages"))
+    model = SimpleNamespace(factory="model:create_stages", init_from=None)
+    run = SimpleNamespace(model=model, numerics_version=6)
     threads, description = [], factory_probe._FactoryDescription("", {}, [])
 
     def describe_factory(*_):

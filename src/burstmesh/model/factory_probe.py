@@ -37,6 +37,8 @@ class _Request(msgspec.Struct):
     run: RunConfig
     is_first_start: bool = False
     """Whether `fields` and `logits` are needed. The logits take the memory of all parameters."""
+    hashes_weights: bool = False
+    """Only in a new process, since a further call advances a factory's own generator."""
     parent_pid: int = msgspec.field(default_factory=os.getpid)
 
 
@@ -45,15 +47,17 @@ class _FactoryDescription(msgspec.Struct):
     fields: dict[str, str]
     logits: list[float]
     """These depend on the CPU type, so they cannot be among the fingerprint's `fields`."""
+    weights_hash: bytes = b""
 
 
 def check_factory_is_reproducible(run: RunConfig) -> None:
     """Refuse a factory whose fingerprint or function depends on the process."""
     if not run.model.factory or has_legacy_stages(run):
         return
-    request = _Request(run, is_first_start=True)
+    hashes_weights = run.numerics_version >= 6 and not run.model.init_from
+    request = _Request(run, is_first_start=True, hashes_weights=hashes_weights)
     results = [_probe_factory(request, seed) for seed in _HASH_SEEDS]  # Each holds the whole model.
-    expected = _describe_factory(request)
+    expected = _describe_factory(_Request(run, is_first_start=True))
     for result in results:
         if keys := find_differing_keys(expected.fields, result.fields):
             raise InputError(
@@ -69,6 +73,11 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
                 f"{_REQUIREMENT}"
             )
         _compare_functions(run, expected, result, hint="")
+    if results[0].weights_hash != results[1].weights_hash:
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: the initial weights differ between "
+            f"processes; {_REQUIREMENT}"
+        )
     _checked_runs.add(run)
 
 
@@ -121,13 +130,15 @@ def _compare_functions(
 
 def _describe_factory(request: _Request) -> _FactoryDescription:
     from burstmesh.model.pytorch.custom_digest import hash_function
-    from burstmesh.model.pytorch.custom_weights import sample_initial_logits
+    from burstmesh.model.pytorch.custom_weights import hash_factory_weights, sample_initial_logits
 
     run = request.run
     if not request.is_first_start:
         return _FactoryDescription(hash_function(run), {}, [])
     fields, logits = get_factory_fields(run), sample_initial_logits(run)
-    return _FactoryDescription(hash_function(run), fields, logits)
+    function_digest = hash_function(run)
+    weights_hash = hash_factory_weights(run) if request.hashes_weights and logits else b""
+    return _FactoryDescription(function_digest, fields, logits, weights_hash)
 
 
 def _probe_factory(

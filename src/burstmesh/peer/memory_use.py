@@ -93,6 +93,8 @@ def estimate_first_start_bytes(run: RunConfig, engine: Engine) -> int:
         4 * run.model.context_length * run.model.vocab_size,
     )
     module_bytes = max(2 * array_bytes, sum(s.memory.unplanned_bytes for s in engine.stages))
+    # The perturbation and the comparison of a parameter need a temporary array of its size.
+    module_bytes += 4 * max(math.prod(tensor.shape) for tensor in engine.layout.tensors.values())
     return BASE_BYTES + engine.base_bytes + 3 * (array_bytes + logit_bytes) + module_bytes
 
 

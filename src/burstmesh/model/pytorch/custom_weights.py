@@ -16,7 +16,11 @@ from burstmesh.memory import allocate_state_array
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
 from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
-from burstmesh.model.pytorch.factory_modules import seed_generators
+from burstmesh.model.pytorch.factory_modules import (
+    create_seeded_modules,
+    hash_tensors,
+    seed_generators,
+)
 from burstmesh.model.pytorch.private_modules import create_private_modules
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
@@ -70,6 +74,12 @@ def sample_initial_logits(run: RunConfig) -> list[float]:
             return sample_logits(run, modules)
     except Exception:
         return []
+
+
+def hash_factory_weights(run: RunConfig) -> bytes:
+    parameters = create_seeded_modules(run).parameters()
+    # A clone omits the rest of a view's storage.
+    return b"".join(hash_tensors([parameter.detach().clone()]) for parameter in parameters)
 
 
 def export_custom_model(

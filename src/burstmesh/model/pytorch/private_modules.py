@@ -42,10 +42,10 @@ def _copy_storages(written: list[Tensor], tensors: list[Tensor]) -> None:
     for tensor in tensors:
         groups[_get_storage_key(tensor)].append(tensor)
     for key in dict.fromkeys(filter(None, map(_get_storage_key, written))):
-        # The tensors may be a few rows of a large table.
+        # The tensors may be a few rows of a large table. A margin keeps such a view partial.
         starts, ends = zip(*map(_get_byte_range, groups[key]), strict=True)
-        start = min(starts) // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES
-        storage = groups[key][0].untyped_storage()[start : max(ends)].clone()
+        start = max(min(starts) // _ALIGNMENT_BYTES - 1, 0) * _ALIGNMENT_BYTES
+        storage = groups[key][0].untyped_storage()[start : max(ends) + _ALIGNMENT_BYTES].clone()
         for tensor in groups[key]:
             offset = tensor.storage_offset() - start // tensor.element_size()
             tensor.data = tensor.data.set_(storage, offset, tensor.shape, tensor.stride())
