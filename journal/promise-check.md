@@ -132,10 +132,17 @@ The second column's cause was not isolated. Muon enlarges the small singular val
 - The third soak restored the `data/` of a wiped peer that had not yet created one, and the driver raised an exception. That has
   [since been fixed](bugs/promise-check-crashes-without-data.md). The record lacks the final logs, but its 43,865 checksums of 5,767 steps equal those of `reference` at 6671c62d.
 
-## A soak that exits with 0
+## Soaks that exit with 0
 
-With the first fixes of identifiers, audits, spill files and numerics after 4aa466f6, `--workload soak --seconds 3900` committed 14,763 steps under 2,963 faults, on a machine
-with load averages of 20 to 100. Its checker found no violation, and rejected all 13 tampered copies. The later fixes of access, starts, halts and audits were not in that code.
+Each ran for over an hour with `--workload soak`, on a machine with load averages of 20 to 120.
+
+| Code | Steps | Faults | Violations |
+|---|---|---|---|
+| The first fixes of identifiers, audits, spill files and numerics after 4aa466f6 | 14,763 | 2,963 | 0 |
+| Commit bd8fa8b9 | 11,304 | 2,613 | 0 |
+| Commit 018ba3d9, seed 31 | 12,267 | 2,419 | 0 |
+
+The last one's checker rejected all 14 tampered copies. Its code lacks the later comparison of members' histories, the limit on growing outliers, and the last fixes of audits and custom models.
 
 ## Older reports of stalls, crashes and false reports
 

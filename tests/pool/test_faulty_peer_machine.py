@@ -301,11 +301,9 @@ def test_a_sample_that_waited_for_a_remote_worker_ends_after_its_step_is_cancell
     assert not audits.sample
 
 
-SILENT_WORKER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not usable")
+def start_failure_beside_slow_host():
+    """Return the pool and that host's machine, once the verifier has failed too."""
 
-
-@pytest.mark.parametrize("fault", ["restart", "exit", pytest.param("pause", marks=SILENT_WORKER)])
-def test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return(fault):
     def add_failure(worker, *_):
         if worker.compute and worker.machine is peer_machine:
             worker.compute.next_error = GradientRangeError(0)
@@ -317,10 +315,19 @@ def test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return(faul
     machine = simulated.add_machine(0)
     machine.cost_factor, machine.cpu_set, machine.core_count = 12, CpuSet("slow", 1), 1
     simulated.start_worker(machine)
-    (worker,) = simulated.list_workers(machine)
     simulated.launcher.on_message = simulated.launcher.verifier_launcher.on_message = add_failure
     simulated.start_step()
     simulated.wait_until(lambda: simulated.counters["range_error"] > 1)
+    return simulated, machine
+
+
+SILENT_WORKER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not usable")
+
+
+@pytest.mark.parametrize("fault", ["restart", "exit", pytest.param("pause", marks=SILENT_WORKER)])
+def test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return(fault):
+    simulated, machine = start_failure_beside_slow_host()
+    (worker,) = simulated.list_workers(machine)
     simulated.advance_time(0.1)
     if fault == "pause":
         worker.process.pause()
@@ -337,20 +344,7 @@ def test_a_failure_on_the_peers_machine_waits_for_a_remote_worker_to_return(faul
 
 
 def test_a_divergence_is_reported_although_remote_workers_never_finish_its_audit():
-    def add_failure(worker, *_):
-        if worker.compute and worker.machine is peer_machine:
-            worker.compute.next_error = GradientRangeError(0)
-
-    simulated = PilotPool(1, [], has_earlier_norms=True)
-    simulated.set_verifier_launch_delay(0)
-    peer_machine = simulated.add_local_workers(1)
-    simulated.run_step()
-    machine = simulated.add_machine(0)
-    machine.cost_factor, machine.cpu_set, machine.core_count = 12, CpuSet("slow", 1), 1
-    simulated.start_worker(machine)
-    simulated.launcher.on_message = simulated.launcher.verifier_launcher.on_message = add_failure
-    simulated.start_step()
-    simulated.wait_until(lambda: simulated.counters["range_error"] > 1)
+    simulated, machine = start_failure_beside_slow_host()
     for _ in range(200):
         if simulated.failures:
             break
