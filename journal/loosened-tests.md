@@ -232,6 +232,8 @@ A model that checked this found a mutant that only the old test caught, so the t
 Two of the independent testers' scripts give a fork's pilots the parent's credential, which a fork now refuses, so their set-up fails. They run as adapted copies: that of a fork's workers
 with their parent's weights deletes the fork's `revocations.json`, and that of a lagging lab's excluded host issues a new credential. Their verdicts are unchanged.
 
+A model that had written neither fix checked both copies. At commit 4aa466f6 each still shows its bug, and passes with `--control`. At commit 86621c8c each passes in both modes, and the originals fail in their set-up.
+
 ## Further tests that changed after commit 4aa466f6
 
 A model that had written none of these changes compared them with that commit, and ran the earlier form of each that could be looser.
@@ -254,3 +256,51 @@ A model that had written none of these changes compared them with that commit, a
 
 `test_tiny_medians_of_another_lab_cost_an_audit_a_step_unless_the_pool_has_most_shards` first allowed one audit in eight steps, and now expects eight. An independent
 tester (a model) judged that looser. The rule that saved those audits [let outliers commit](bugs/growing-error-raises-its-own-limit.md), so they are that fix's cost.
+
+## All changed tests, at commit 86621c8c
+
+A model that had written none of these changes read the removed lines of `tests/` since commit 4aa466f6, and those of newer tests since the previous review.
+No test file was deleted. It ran 291 cases in their form of 4aa466f6 on the new code: 193 passed, 4 failed as expected, and 94 failed.
+None of those failures showed a wrong answer or lost data.
+
+### Restored
+
+| File | Loosening | Test now; each passes |
+|---|---|---|
+| simulator/test_faulty_peers.py | Wrongly converted weights were tested only without the second digest | With and without it |
+| simulator/test_unreproducible_steps.py | The error of a contradicting log no longer had to name the step | It must again |
+| training/test_muon.py | Numerics 5, which stored runs keep, lost its comparison with PyTorch, and its early directions without a delay | Both versions, with the earlier limits for version 5 |
+| pool/test_streaming.py, pool/test_overlap.py | Injected medians, also in four cases that need none | Those cases run with and without them |
+| pool/test_outlier_references.py | Norms that are 5 times too large after a cancelled audit | Restored without other labs' medians. With them it **fails**, and the test is wrong: the limit is 16 times [those medians](bugs/stale-sample-hides-an-outlier.md) |
+| test_memory.py | Only a buffer had to stay in memory after a full disk's timeout | A state array too |
+
+### Deliberately changed behavior
+
+| File | Change |
+|---|---|
+| cli/test_plan.py, training/test_muon.py | Muon is compared with AdamW at equal resolutions. At the defaults, the planned step takes 17.7 s against 9.2, and a clipped stored gradient is 1.7 times AdamW's: [the cost of a fix](bugs/muon-update-is-largely-rounding-noise.md) |
+| training/test_muon_clipping.py, training/test_versions.py | Numerics 6 has [the exact clipping factor](bugs/muon-estimates-clipping-factor.md) and [other shifts](bugs/larger-batch-inflates-gradient-norm.md). Version 5 keeps its assertions |
+| peer/test_numerics_versions.py, test_stored_format.py, test_stored_format_3.py, model/test_stored_custom_run.py, simulator/test_restored_lone_member.py | An earlier release's lone member [needs its vote digest, or a fork](bugs/unreachable-restored-founder-trains-alone.md). No checksum changed |
+| storage/test_store.py, test_foreign_snapshots.py, mesh/test_snapshot_download.py, peer/test_stored_member_histories.py | Format 5 [tags each directory](bugs/log-of-another-fork-counts-as-committed.md), so two reference runs are foreign to each other, and a stored directory rises only to format 4 |
+| storage/test_damaged_files.py | The imitated pruning also removes the gradients. The earlier set-up is now [a lost snapshot](bugs/verify-passes-with-missing-snapshots.md), with its own test |
+| test_memory.py | A job [waits for a full disk](bugs/refused-spill-file-exceeds-budget.md). The earlier assertions hold for an event loop |
+| mesh/test_holds.py | [An open stream does not commit](bugs/unfinished-stream-commits-unchecked.md) |
+| peer/test_fork_credentials.py, net/test_fork_revocation.py | [A fork refuses its parent's credentials](bugs/fork-admits-parents-credential.md) |
+| data/test_prepare_output.py, test_chats.py | [An omitted directory](bugs/quoted-pattern-omits-directories.md) and [a changed mask](bugs/unwritten-chat-mask-is-accepted.md) are refused |
+| data/test_prepare_output.py, test_prepare_again.py, test_prepare_shares.py, test_stored_corpora.py, model/test_export.py | [A divided document](bugs/held-out-split-joins-documents.md) has a separator in each split, and an export keeps the base's special tokens, as above |
+| net/test_transport.py | [Newer OpenSSL names another error](bugs/tls-test-expects-old-error-name.md). With 3.0 the assertion is the same. The xfail of a paused peer [expected a rejected design](bugs/full-disk-ends-pilots.md) |
+| worker/test_term_norms.py | A healthy long answer may now [be an outlier](bugs/long-answers-raise-the-outlier-limit.md). pool/test_open_bugs.py has the xfail for its audits |
+| pool/test_audits.py, test_canary.py, test_evidence.py, test_faulty_peer_machine.py, test_late_accusations.py, test_links.py, test_lone_workers.py, test_outlier_references.py, test_reduction.py, test_samples.py, test_scheduling.py, test_tasks_without_targets.py, test_verifier.py | They inject medians, since a first step now has audits. Without them they count those audits, wait for them, or have the faulty host excluded by one |
+
+Without medians, the local pool of test_overlap.py retries two tasks with one of four seeds, and takes 64 s instead of 60. That is within its limit, and was not traced.
+
+### As strict or stricter
+
+- audit/mesh.py, checker.py and soak.py, mesh/test_cross_check.py, test_wan_plans.py, test_solver.py and test_transfer_wait.py, peer/test_released_meshes.py and test_joining.py,
+  and pool/test_running_totals.py, test_silent_hosts.py and test_worker_processes.py have lower limits, or further cases or assertions.
+- monitoring/test_monitoring.py counts a seventh metric, and peer/test_doctor.py expects an error instead of a warning.
+- simulator/test_open_steps.py: its earlier form passes again, but only through its timing, since a healthy lab may begin an epoch. It is not restored.
+- simulator/test_overlapping_pool.py, storage/test_log.py and the spill buffers of test_memory.py have the verdicts above.
+- data/test_tokenizer_fidelity.py and test_dropped_splits.py, mesh/test_message_sizes.py, peer/test_file_errors.py and test_state_cache.py, simulator/test_retraction.py,
+  transfer/test_weight_segments.py and audit/faults.py changed only their set-up.
+- The other tests that left test_growth.py, test_undetected_faults.py and the `test_open_bugs.py` files have successors without an xfail.

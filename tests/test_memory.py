@@ -187,10 +187,14 @@ def test_a_job_waits_for_a_full_disk(tmp_path, full_budget, monkeypatch, caplog,
     assert caplog.text.count("No space left") == 1
 
 
-def test_a_job_stops_waiting_if_no_removal_of_files_starts(tmp_path, full_budget, monkeypatch):
+@pytest.mark.parametrize("allocate", [allocate_state_array, allocate_buffer])
+def test_a_job_stops_waiting_if_no_removal_of_files_starts(
+    tmp_path, full_budget, monkeypatch, allocate
+):
     SpillDisk(monkeypatch).full_directories.add(tmp_path)
     monkeypatch.setattr(memory, "REMOVAL_TIMEOUT_S", 0.1)
-    assert str(tmp_path) not in get_mapped_path(allocate_buffer(MIB))
+    array = allocate(MIB)
+    assert array.size == MIB and str(tmp_path) not in get_mapped_path(array)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiting job may block the removal")

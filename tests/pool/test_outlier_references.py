@@ -433,8 +433,18 @@ def test_a_lone_host_is_overdue_again_once_its_slow_verifier_gives_no_verdict():
     assert run_steps_of_other_labs(simulated, 24)[20:] == [False] * 4
 
 
-@pytest.mark.parametrize("has_remote_medians", [False, True])
-@pytest.mark.parametrize(("step", "factor"), [(9, 20), (9, 256), (30, 256)])
+@pytest.mark.parametrize(
+    ("step", "factor", "has_remote_medians"),
+    [
+        (9, 5, False),  # Other labs' medians show that a factor of 5 is no outlier.
+        (9, 20, False),
+        (9, 20, True),
+        (9, 256, False),
+        (9, 256, True),
+        (30, 256, False),
+        (30, 256, True),
+    ],
+)
 def test_a_cancelled_steps_audit_confirms_no_later_outlier(step, factor, has_remote_medians):
     """With a factor of 256, the wrong norms equal those of the audit."""
     simulated = create_slow_verifier_pool(5, lambda step: 20 if step == 1 else 12)

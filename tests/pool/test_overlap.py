@@ -31,9 +31,12 @@ def start_two_steps(simulated):
     return steps
 
 
-@pytest.mark.parametrize("profile", ["local", "remote"])
-def test_the_next_step_fills_a_nearly_empty_last_round(profile):
-    simulated, step_count = create_pool(CORE_COUNT + 1, profile, has_earlier_norms=True), 6
+@pytest.mark.parametrize(
+    ("profile", "has_earlier_norms"), [("local", True), ("remote", True), ("remote", False)]
+)
+def test_the_next_step_fills_a_nearly_empty_last_round(profile, has_earlier_norms):
+    simulated = create_pool(CORE_COUNT + 1, profile, has_earlier_norms=has_earlier_norms)
+    step_count = 6
     serial_rate = simulated.pool.get_capacity().throughput.shards_per_s
     started_at = simulated.world.time
     duration_s = simulated.run_overlapped_steps(step_count)[-1] - started_at

@@ -9,10 +9,14 @@ from tests.support.faulty_hosts import PilotPool, scale_values
 from tests.support.pool_simulation import SHARD_S
 
 
-def create_streaming_pool(audit_fraction=0):
+def create_streaming_pool(audit_fraction=0, has_earlier_norms=True):
     """Return a pool that has delivered the first totals of step 2."""
     simulated = PilotPool(
-        3, [1] * 6, get_bits=lambda _: 12, audit_fraction=audit_fraction, has_earlier_norms=True
+        3,
+        [1] * 6,
+        get_bits=lambda _: 12,
+        audit_fraction=audit_fraction,
+        has_earlier_norms=has_earlier_norms,
     )
     simulated.run_step()
     simulated.start_step()
@@ -21,8 +25,9 @@ def create_streaming_pool(audit_fraction=0):
 
 
 @pytest.mark.parametrize("audit_fraction", [0, 0.5, 1])
-def test_totals_leave_while_the_attempts_compute(audit_fraction):
-    simulated = create_streaming_pool(audit_fraction)
+@pytest.mark.parametrize("has_earlier_norms", [False, True])
+def test_totals_leave_while_the_attempts_compute(audit_fraction, has_earlier_norms):
+    simulated = create_streaming_pool(audit_fraction, has_earlier_norms)
     assert len(simulated.get_computing_workers()) >= 3
     simulated.finish_step()
     assert not simulated.counters["hold"]

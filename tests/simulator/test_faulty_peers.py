@@ -418,10 +418,14 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
 
 @pytest.mark.parametrize(("member_count", "is_leader"), ROLES[1:])
 @pytest.mark.parametrize("is_permanent", [False, True])
-def test_sums_from_wrongly_converted_weights_do_not_commit(member_count, is_leader, is_permanent):
+@pytest.mark.parametrize("has_second_digest", [False, True])
+def test_sums_from_wrongly_converted_weights_do_not_commit(
+    member_count, is_leader, is_permanent, has_second_digest
+):
     simulation = start_simulation(member_count)
     peer, others = select_peer(simulation, is_leader)
-    peer.node.replica.get_second_digest = lambda _: None  # As if that conversion were wrong too.
+    if not has_second_digest:  # As if that conversion were wrong too.
+        peer.node.replica.get_second_digest = lambda _: None
     publish_weights, wrong_steps = peer.pool.publish_weights, []
 
     def publish_wrong_weights(step_id, chunk_index, buffer):

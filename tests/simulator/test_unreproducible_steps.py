@@ -105,7 +105,7 @@ def test_member_whose_log_contradicts_the_majority_exits_with_a_remedy_and_stall
     holder.start()
     (error,) = wait_for_exits(simulation, [holder])
     assert isinstance(error, InputError)
-    assert "contradicts the log" in str(error)
+    assert f"record of step {record.step} contradicts the log" in str(error)
     assert open_store(simulation, holder).log.head.record_hash == hash_record(record)
     wait_for_step(simulation, len(simulation.checker.records) + 8, others)
 

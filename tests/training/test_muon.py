@@ -91,12 +91,19 @@ def list_matrices(name, parameter):
 @pytest.mark.parametrize(
     ("shape", "settings"), [({"family": "gpt2"}, {}), (ODD_LLAMA, {"momentum": 0.8, "ns_steps": 3})]
 )
-@pytest.mark.parametrize("clip_norm", [100.0, 0.5])
-def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings, clip_norm):
+@pytest.mark.parametrize(
+    ("numerics_version", "clip_norm", "tolerance"),
+    [(5, 100.0, 0.06), (5, 0.5, 0.2), (6, 100.0, 0.06), (6, 0.5, 0.06)],
+)
+def test_training_equals_that_of_pytorch(
+    tmp_path, monkeypatch, shape, settings, numerics_version, clip_norm, tolerance
+):
+    """Version 5 estimates a clipped step's factor. test_muon_clipping.py checks that rule."""
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 1500)
     optimizer = {"name": "muon", "warmup_steps": 0, "schedule": "constant", "clip_norm": clip_norm}
     optimizer |= settings | {"learning_rate": 3e-3, "weight_decay": 1.0}
-    run = create_run(tmp_path, steps=6, precision="full", model=shape, optimizer=optimizer)
+    options = {"model": shape, "optimizer": optimizer, "numerics_version": numerics_version}
+    run = create_run(tmp_path, steps=6, precision="full", **options)
     for step in (0, 6):
         run_reference(run, tmp_path / "run", 1, step)
         api.export_model(tmp_path / "run", tmp_path / str(step))
@@ -123,7 +130,7 @@ def test_training_equals_that_of_pytorch(tmp_path, monkeypatch, shape, settings,
         torch_muon.step()
     for name, expected in model.state_dict().items():
         start, actual = initial.state_dict()[name], final.state_dict()[name]
-        assert (actual - expected).norm() < 0.06 * (expected - start).norm(), name
+        assert (actual - expected).norm() < tolerance * (expected - start).norm(), name
 
 
 def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch):
@@ -151,6 +158,9 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
     [
         (None, 0, 6, 0),
         (None, 1, 6, 0),
+        (None, 0, 5, 0),
+        ("clipped", 0, 5, 0),
+        ("chunk", 0, 5, 1),
         ("clipped", 1, 5, 0),
         ("clipped", 1, 6, 14),
         ("clipped", 0, 6, 14),
