@@ -31,6 +31,7 @@ from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.control import client
 from burstmesh.peer.control.client import submit_approval, submit_request
 from burstmesh.peer.control.requests import SOCKET_NAME, Reply, RevokeCredentials, SaveApproval
+from burstmesh.peer.revocation_copies import RevocationCopies
 from tests.peer.test_approvals import approve_rate, count_amendments, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import CLI_COMMAND, run_cli
@@ -96,7 +97,9 @@ def test_repeated_request_does_not_supersede_a_later_decision(peer):
     request = SaveApproval(create_decision(peer.directory, APPROVAL))
     for _ in range(2):
         submit_request(peer.directory, request)
-    assert load_ledger(peer.directory) == request.decision
+    ledger, key = load_ledger(peer.directory), RevocationCopies(peer.directory).ledger_key
+    ledger.hosts.pop(key, None)  # The running peer adds the copy of its revocations.
+    assert ledger == request.decision
     submit_approval(peer.directory, replace(APPROVAL, is_withdrawn=True))
     with pytest.raises(InputError, match="a later decision"):
         submit_request(peer.directory, request)
@@ -131,9 +134,10 @@ def test_running_peer_refuses_another_user(peer, monkeypatch):
     for path in (peer.directory, peer.directory / SOCKET_NAME):
         path.chmod(0o777)
     monkeypatch.chdir(peer.directory)
+    revocations = load_revocations(peer.directory)
     with switch_user(61001, []), pytest.raises(InputError, match="not from user id 61001"):
         submit_request(Path(), RevokeCredentials(None))
-    assert load_revocations(peer.directory).generation == 0
+    assert load_revocations(peer.directory) == revocations
 
 
 def test_starting_peer_waits_for_a_command_but_not_for_a_running_peer(peer, monkeypatch):

@@ -3,6 +3,7 @@
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_founders_id
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import approve_rate, copy_directory, create_mesh
+from tests.peer.test_upgrades import stage_upgrade
 from tests.support.meshes import run_peers, wait_until
 
 
@@ -54,6 +55,20 @@ def test_two_peers_that_contradict_each_other_report_a_stall(tmp_path):
 
     with run_peers([], until_step=5, other_peers=peers):
         wait_until(lambda: all(map(is_contradiction_reported, peers)))
+
+
+def test_upgrade_of_a_mesh_with_equal_keys_does_not_count(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    path = peers[1].directory / FOUNDERS_FILE_NAME
+    path.write_text(path.read_text().replace(load_founders_id(path), 16 * "0"))
+    for peer in peers:
+        stage_upgrade(peer, 500)
+    with run_peers([], until_step=1, other_peers=peers):
+        wait_until(lambda: all(peer.get_status() for peer in peers))
+        # A peer handles the note of a refusal before it logs the reason.
+        wait_until(lambda: any("founders.toml differs" in peer.read_output() for peer in peers))
+        for peer in peers:
+            assert list(peer.get_status().approvals.upgrades) == [peer.name]
 
 
 def test_peers_with_equal_keys_and_another_founders_id_link_only_with_one_file(tmp_path):

@@ -58,6 +58,17 @@ def test_notice_stops_a_founder_whose_run_has_grown_on_another_machine(peers):
     assert len(read_steps(founder.directory)) == BACKUP_STEP
 
 
+def test_notice_does_not_stop_another_mesh_with_equal_keys(peers):
+    founder, *others = peers
+    path = founder.directory / "founders.toml"
+    path.write_text(f'founders_id = "{16 * "0"}"\n{path.read_text()}')
+    with run_peers([], until_step=LAST_STEP, other_peers=others):
+        wait_until(lambda: all(peer.get_status() for peer in others))
+        with run_peers([founder], until_step=BACKUP_STEP + 1):
+            pass
+    assert not load_membership_step(founder.directory / "members.toml")
+
+
 def test_founder_that_has_trained_alone_does_not_rejoin(peers):
     founder, joiner, _ = peers
     with run_peers([founder], until_step=LAST_STEP + 1):

@@ -1,5 +1,6 @@
 """A restored revocations.json admits no credential that was revoked after its backup."""
 
+import shutil
 from unittest.mock import Mock
 
 import pytest
@@ -71,7 +72,9 @@ def test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy(depl
         "credential", copy_directory(a.directory, a.directory.with_name("m")), "--revoke", revoked
     )
     moved = deployment.start_peer("m", worker_count=0)
-    wait_until(lambda: RevocationCopies(a.directory).ledger_key in load_ledger(b.directory).hosts)
+    copies = RevocationCopies(a.directory)
+    expected = merge_revocations(moved.directory, ())
+    wait_until(lambda: copies.list_copies(load_ledger(b.directory))[-1] == expected)
     for peer in (moved, b):
         kill_peer(peer)
     a.start()
@@ -134,6 +137,33 @@ def test_revoke_all_after_a_restore_revokes_the_generation_of_the_copy(
     assert (generation == load_revocations(tmp_path).generation) == (clock_offset_days < 0)
     merged = merge_revocations(tmp_path, [copy])
     assert merge_revocations(tmp_path, [merged, copy, b"{"]) == merged
+
+
+@pytest.mark.parametrize("issuer_index", [0, 1])
+def test_meshes_of_one_key_admit_only_their_own_credentials(deployment, tmp_path, issuer_index):
+    directories = [tmp_path / "first/a", deployment.directory / "a"]
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    directories[0].parent.mkdir()
+    directories[1].rename(directories[0])
+    directories[1].mkdir()
+    for name in ("key.pem", "certificate.pem"):
+        shutil.copy(directories[0] / name, directories[1])
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    foreign = issue_credential(directories[issuer_index], tmp_path / "foreign")
+    if issuer_index:
+        shutil.rmtree(directories[1])
+        directories[0].rename(directories[1])
+    own = issue_credential(directories[1], tmp_path / "own")
+    peer = deployment.start_peer("a", worker_count=0)
+    assert [dial_pool(peer, path) for path in (foreign, own)] == ["revoked", "admitted"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old backup has such a file too")
+def test_generation_that_4aa466f6_draws_after_an_upgrade_stays_valid(tmp_path):
+    revoke_all_credentials(tmp_path)
+    copy = merge_revocations(tmp_path, [])
+    (tmp_path / REVOCATIONS_FILE_NAME).write_text('{"version": 1, "generation": 7, "expiries": {}}')
+    assert load_revocations(tmp_path, copies=[copy]).generation == 7
 
 
 def test_full_list_is_emptied_by_revoke_all_and_overflows_into_it(tmp_path, monkeypatch):

@@ -179,8 +179,8 @@ def create_peer_directories(
                     save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
                 elif is_founding:
                     _approve_first_step(peer_directory, amendments)
-                if founders:  # The key may have issued credentials that a lost file has revoked.
-                    revoke_all_credentials(peer_directory)
+                # Another directory of this key may issue credentials, and revoke them.
+                revoke_all_credentials(peer_directory)
                 # A founder that joins again continues its earlier directory, whatever that id was.
                 if not any(founder.has_certificate(member.certificate) for founder in founders):
                     save_creation_id(peer_directory)

@@ -26,6 +26,11 @@ LISTENING_PERIOD_S = 2.0
 """How long a lone member waits for a notice after its start, before it leads."""
 
 
+def compute_notice_key(run_key: bytes, founders_id: str) -> bytes:
+    """A mesh of an earlier release has no `founders_id`, and keeps its key."""
+    return blake3(founders_id.encode(), key=run_key).digest() if founders_id else run_key
+
+
 def format_notice(run_key: bytes, recipient: Member, membership_step: int) -> str:
     content = f"{get_approver_id(recipient)} {membership_step}".encode()
     return f"{membership_step}-{blake3(content, key=run_key).hexdigest(16)}"

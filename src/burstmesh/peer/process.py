@@ -41,7 +41,7 @@ from burstmesh.peer.control.store import DecisionStore
 from burstmesh.peer.core import PeerCore
 from burstmesh.peer.joining.founding import complete_founding, is_founding
 from burstmesh.peer.joining.server import GuestServer
-from burstmesh.peer.member_notices import MemberNotices
+from burstmesh.peer.member_notices import MemberNotices, compute_notice_key
 from burstmesh.peer.member_router import MemberRouter
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
@@ -97,7 +97,7 @@ class Peer:
             node,
             transport,
             opened.own_member,
-            opened.run_key,
+            compute_notice_key(opened.run_key, founders_id),
             lambda membership_step: runtime.fail(opened.mark_old_copy(membership_step)),
         )
         self._router = MemberRouter(node, transport, network.relays, protocol)
@@ -116,7 +116,7 @@ class Peer:
                 metrics_url,
                 not node.is_vote_only,
             )
-            run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id
+            run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id + founders_id
             upgrader = Upgrader(runtime, node, opened.own_member, run_id)
             self._monitor.get_upgrade_offers = upgrader.get_offers
             self._monitor.relay_errors = network.relays.errors

@@ -90,7 +90,7 @@ class Upgrader:
         run_id: str,
         start_check: Callable[[str], Future[str]] = start_version_check,
     ) -> None:
-        """`run_id` tells a run from its forks, whose members have the same keys."""
+        """`run_id` tells a run from its forks, and from other meshes with the same keys."""
         self.reported_version = node.settings.version
         """That of the peer's next start, if its lab has gone back from the running one."""
         self._runtime, self._node, self._start_check = runtime, node, start_check

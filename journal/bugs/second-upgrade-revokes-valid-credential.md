@@ -1,0 +1,7 @@
+# A repeated upgrade revokes a valid credential (open)
+
+- **Found by** an independent tester (a model), in an unreleased fix.
+- **Symptom:** a lab upgraded from 4aa466f6, went back, ran `credential --revoke-all --output FILE` there, and upgraded again. Every pilot with FILE was refused as revoked.
+- **Cause:** 4aa466f6 draws a random generation, and lists none as replaced. Its order against the generation in the members' copy is unknown, so neither stays valid.
+- **Why it stays:** a backup from before two such commands has the same file. To prefer the file would admit that backup's revoked credentials.
+- **Test:** `test_generation_that_4aa466f6_draws_after_an_upgrade_stays_valid` is expected to fail.
