@@ -1,6 +1,10 @@
-# What the fixes after 4aa466f6 cost together
+# What the fixes after 4aa466f6 cost
 
-Each file in [bugs/](bugs) has its own fix's cost. This is the wall time of `burstmesh local --peers 3 --workers 4` without faults, for the 150 steps of
+Each file in [bugs/](bugs) states its own fix's cost, and the sections from [Single fixes](#single-fixes) on have the methods.
+
+## All fixes together
+
+This is the wall time of `burstmesh local --peers 3 --workers 4` without faults, for the 150 steps of
 examples/demo.toml, on an otherwise idle virtual machine with 32 AMD EPYC cores. The two commits ran alternately.
 
 | Seconds | 4aa466f6 | With the fixes of identifiers, audits, spill files and numerics |
@@ -42,3 +46,96 @@ ran alternately on the same machine, which other jobs kept at a load of 33 to 50
 
 The medians differ by +2% and -4%, less than the runs of one commit can differ. Both commits wrote the same token files and masks. The messages had no unknown
 field, each of which costs a further rendering.
+
+## Single fixes
+
+"With" is commit 86621c8c. "Without" is that commit with the one fix disabled, unless a commit is named. Times of real processes are from a virtual machine with
+32 Intel Xeon cores, which other jobs shared. The scripts were not kept, so each row states its scenario.
+
+### Audits in the pool simulator
+
+These are virtual seconds of `PilotPool` in tests/support/faulty_hosts.py. A shard takes 8 s on one thread, and each worker has one core. Where two or three seeds ran,
+their figures differed by at most 0.02 s, except in the row of kills. "Local" workers are on the peer's machine. A repetition is an audit by a worker or by the verifier.
+
+| Fix | Disabled by | Scenario | Without | With |
+|---|---|---|---|---|
+| [A remote host samples the peer's machine](bugs/peer-machine-samples-itself.md) | No `skipped` audits in `choose_samples` | 3 hosts of 4 workers, 4 local ones, 16 shards, fraction 0.01, 100 steps | Mean 8.16, longest 8.3; 15 repetitions | 8.40, 16.3; 18 |
+| [A host's workers take turns](bugs/samples-skip-a-hosts-other-workers.md) | Equal `_get_confirmed_at`, and `is_next_worker` true | The same machines, each with one worker 1.3 times slower, 24 shards, fraction 0.02, 60 steps | 19.43, 32.1; 31 | 18.77, 32.1; 28 |
+| [An overdue audit waits for its worker](bugs/delay-leaves-slower-worker-unsampled.md) | `is_next_worker` true | Two open steps, 1 remote and 2 local workers, one 1.3 times slower, 6 shards, fraction 1/6, 60 steps | 23.26, 32.3; 78 | 23.13, 32.3; 78 |
+| [A slow host gets more time](bugs/slow-host-never-samples-peer-machine.md) | `extend_local_timeout` false | 4 local workers, 1 remote one that is 12 times slower, 4 shards, fraction 0.01, 200 steps | 9.90, 26.5; 13 | 11.65, 97.2; 16 |
+| | | Fraction 0.1, 60 steps | 13.11, 27.3; 30 | 25.15, 97.3; 24 |
+| [Independent audits of the newer step](bugs/newer-step-audited-on-its-own-machine.md) | `Eligibility` sees only the step's workers | 2 hosts of 2 workers with memory for one step, 4 local ones with memory for two, 8 shards, fraction 1, 30 steps | 16.60, 24.1; 161 | 16.74, 28.8; 136 |
+| | | Fraction 0.05, 60 steps | 12.28, 24.3; 36 | 12.29, 24.3; 30 |
+| [Equal bits within a CPU type](bugs/torch-audits-across-cpu-types.md) | Repetitions have no CPU type | 3 hosts of 1 worker, 3 shards, a deterministic custom model, fraction 1, 10 steps | 18.42, 24.0; 30 | 18.42, 24.0; 30 |
+| | | Its low bits are random | 18.42, 24.0; 30 | 44.32, 50.1; 72 |
+| [The verifier checks an overdue outlier](bugs/overdue-hosts-confirm-each-others-outlier.md) | No `_discard_overdue_repetition` | 2 overdue hosts of 2 workers, 2 shards, one step whose gradients have 8 more bits | 8.26; 2 repetitions | 24.27; 4 |
+| [A retry ends no doubt](bugs/retry-ends-doubt-in-killed-workers-chunks.md) | No test of `attempt_count` | 3 hosts of 1 worker, 1 shard with one chunk that is rightly 30 times larger, and its worker is killed at the hold | 9.68; 0 | 17.68; 1 |
+| That fix, and [the norm test at a restart](bugs/restarted-assignment-skips-the-whole-norm-test.md), each by itself | The same; no `check_delivered_terms` | 4 hosts of 2 workers, 8 ordinary shards, 40 steps with a kill each, two seeds with 33 restarts of the assignment | Means 16.88 and 19.33; 25 repetitions | The same |
+| [A new verifier after a mismatch](bugs/outvoted-verifier.md) | No `replace_process` in `_finish_job` | One host of 3 workers scales its sums by 100, and a launch takes 1 s. The time until the verdict | 19.0 | 20.3 |
+| [Audits of new machines](bugs/excluded-host-returns-unaudited.md) | No host is excluded | 6 new machines of 1 worker in each step, 6 shards, 5 steps | 8.04; 0 | 16.04; 30 |
+| | The saved steps count | The first step of a restarted peer, 3 hosts, 3 shards | 17.55; 1 | 16.67; 4 |
+| [A credit's timeout](bugs/frozen-sender-keeps-its-credit.md) | No limit on silent polls | The set-up of its test, with a pause of 7 or 20 s. The sum of five steps | 53.8 | 53.8, and one more link |
+| [Giving up the newer step](bugs/newer-steps-doubt-deadlocks-older-step.md) | | The set-up of its test. The time from the kill, or the pause, to the older step's end | Never, by its report | 8.1, or 17.9 |
+
+### New epochs in the mesh model
+
+These are virtual seconds of `ModelMesh` in tests/support/lab_model.py: three labs of 120 cores, 384 shards, and the times of the 355M model. A step without noise takes 20.8 s,
+or 17.2 s with the gradient delay. Two figures are for a follower and for the leader as the affected lab.
+
+| Fix | Scenario | Without | With |
+|---|---|---|---|
+| [An unfinished stream ends its epoch](bugs/unfinished-stream-commits-unchecked.md); "without" is the parent of f13027ab | Mean of 90 steps in three seeds, `noise` 0.1 | 22.40 | 22.40 |
+| | `noise` 0.3 | 27.38 | 27.38 |
+| | The step in which one lab stops after 10 sums (`StreamingLab`) | 57.5, 58.5 | 64.2, 64.9 |
+| [A recovering peer starts new epochs](bugs/restore-forgets-unheard-retraction.md); "without" has no `_retract_inherited_steps` | The six steps around a power loss of 2 s. Mean of five moments within a step | 135.5, 136.2 | 151.0, 151.1 |
+| | A power loss of 60 s | 148.2, 148.7 | 163.2, 164.2 |
+| | 2 s, with the gradient delay | 126.5, 124.7 | 125.0, 124.0 |
+| | 60 s, with the gradient delay | 139.9, 140.0 | 141.7, 141.9 |
+
+One lab's retraction after half of a step made it take 31.2 or 31.6 s, and after three quarters 36.2 or 37.1 s.
+In `start_failed_mesh` of tests/mesh/test_divergence.py, the withdrawal of a lasting failure repeated one assignment of 12 shards.
+
+### Spill files, `export` and `fork`
+
+The commands read step 1 of a reference run of GPT-2 355M that 4aa466f6 had stored, on ext4. The three commits ran in turn. For `fork`, the function that reads the cgroup's
+memory limit returned 2,048 MiB, so the kernel enforced nothing.
+
+| | Parent of eb26ff97 | eb26ff97, which checks spill files and hashes | 86621c8c |
+|---|---|---|---|
+| `export --no-tokenizer`, CPU-seconds | 13.5, 15.2, 14.9 | 18.9, 15.9, 17.2 | 15.8, 16.9, 17.1 |
+| Its wall time, seconds | 7.8, 13.1, 9.2 | 10.5, 10.6, 11.8 | 10.8, 10.3, 15.1 |
+| Its wall time for the demo's model | 0.8, 0.9, 1.3 | 1.1, 1.0, 0.8 | 0.7, 0.6, 0.7 |
+| `fork`, CPU-seconds | 14.5, 12.5, 13.2 | 13.1, 13.6, 14.5 | 13.0, 14.0, 14.7 |
+| Its wall time, seconds | 9.1, 10.3, 10.1 | 9.0, 9.6, 12.4 | 11.8, 10.2, 10.9 |
+| Its largest resident set, MiB | 4,158, 4,151, 4,153 | 2,137, 2,084, 1,973 | 1,970, 2,135, 2,194 |
+
+A lone peer with `--peer-memory 3GiB` and two workers ran six steps of that model once, with 4 sequences of 32 tokens. A wrapper timed its syncs, and sampled its spill files every 50 ms.
+
+- The 311 syncs took 0.74 s together. That includes those of released files, on the reclaimer's thread. The two checks of each step covered 4 to 39 files, and took 0.6 to 100 ms each.
+- Freed bytes that were not yet a hole peaked at 876 MB, of 5,673 MB in spill files at that moment. The files' own peak was 5,822 MB.
+
+### Single operations
+
+Times are the CPU time of one thread, and the median of five repetitions of a loop, with the files in the page cache.
+
+| Operation | Demo's model, 0.7M | GPT-2 355M |
+|---|---|---|
+| `has_lost_claim` with one segment | 0.9 µs | 1.0 µs |
+| `is_own_claim_corrupt` | 0.7 µs | 0.4 µs |
+| A read of a freed segment's table, and `clear_own` | 11 µs | 170 µs |
+| `encode_chunk` and the hash of its result, for all chunks | 0.54 ms | 0.33 s |
+| `_check_weights_are_finite` | 0.30 ms | 0.19 s |
+| One hash of the weights (three repetitions) | 0.56 ms | 0.28 s |
+| `_compute_norm` for one shard, in six and four tasks of two shards | 0.30 to 0.34 ms, 2.2 to 2.8% of the task | 0.15 to 0.22 s, 0.4 to 0.6% |
+
+| Operation that does not depend on the model | Cost |
+|---|---|
+| `Hello` between workers, without and with the session id | 173 and 218 bytes |
+| An empty `withdrawn_failures`; a `failure_id` | 1 byte; 9 bytes |
+| `_get_scale` of the outlier test | 0.3 µs |
+| `EvidenceReplica`'s tick in a lone member with one exclusion | 2.2 µs |
+| Its handling of a heartbeat that names 31 copies; its `_is_outdated` | 10 µs; 6 µs |
+| `ForkTag`'s read of `identity`; `check_tag` | 22 µs; 0.16 µs |
+| `_find_mesh_ids` for three members | 0.50 ms |
+| The hash of a row of 1,025 tokens | 2.1 µs |
+| `add_packed` of two wide sums of 4,096 values, before and after cd8c4212 | 154 and 158 µs; 118 and 116 µs |

@@ -5,5 +5,5 @@
 - **Cause.** The corpus kept the remote rows of three steps, and the loss weights of 256, without a hash. The tokens' hash was computed from whatever those caches returned.
 - **Fix.** Each cached row and loss weight has a hash, which every use checks. After a mismatch it is read or computed again, with a warning.
 - **Limit.** A change during the one call that reads an assignment's rows precedes that assignment's hash.
-- **Cost.** One hash for each use of a remote row; not measured.
+- **Cost.** One hash for each use of a remote row: [2 µs](../cost-of-correctness-fixes.md#single-operations) for 1,024 tokens.
 - **Test.** `test_cached_row_that_changes_in_memory_is_fetched_again`, `test_cached_loss_weight_that_changes_in_memory_is_computed_again`.

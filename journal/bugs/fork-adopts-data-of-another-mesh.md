@@ -8,5 +8,5 @@
 - **Fix.** `find_data`, through which every command opens a directory, makes the start's comparison. A `reference_id` counts as another `founders_id`.
   A fork of a whole local mesh also compares its peers' `founders.toml`.
 - **Remains.** Without a readable `founders.toml` nothing is compared, so that the steps can still be exported. Format 4 has only a `fork_id`.
-- **Cost.** Each opening parses `founders.toml`; not measured.
+- **Cost.** Each opening parses `founders.toml`, which takes [0.5 ms](../cost-of-correctness-fixes.md#single-operations) for three members.
 - **Test.** `tests/peer/test_fork_of_another_mesh.py`.

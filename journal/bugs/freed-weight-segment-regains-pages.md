@@ -8,6 +8,7 @@
   the table for bases in every generation, and other processes read the table or the chunks until they leave the old one.
   The test passed only if its check came before the first such read.
 - **Fix.** The owner frees a segment that it has ever claimed in each generation whose chunks it holds elsewhere.
-- **Cost.** About one `madvise` a step in a former aggregator; not measured.
+- **Cost.** About one `madvise` a step in a former aggregator. With the read of the table that precedes it, that takes [0.17 ms](../cost-of-correctness-fixes.md#single-operations) at 355M
+  parameters.
 - **Tests.** `test_pages_that_a_read_allocates_in_a_freed_segment_are_freed_again`. The test of processes now repeats its last check after
   a further step, so it no longer depends on that race.

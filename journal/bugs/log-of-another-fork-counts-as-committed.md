@@ -11,8 +11,8 @@
   - A flag in `identity` instead of a format. 4aa466f6 keeps that file, and would write entries without a tag beside it.
   - A random tag for each member. A backup from before a loss of `data/` would be refused.
   - A second frame in the vote file, which a power loss can tear off. The tag's hash is in the sequence number instead.
-- **Cost:** 1 to 18 bytes for each log entry, and a read of `identity` when a log or vote is opened; the time was not measured.
-  4aa466f6 refuses a directory that this version has created.
+- **Cost:** 1 to 18 bytes for each log entry, and a read of `identity` when a log or vote is opened. That read takes [22 µs](../cost-of-correctness-fixes.md#single-operations), and the check
+  of an entry 0.2 µs. 4aa466f6 refuses a directory that this version has created.
 - **Tests:** tests/storage/test_foreign_logs.py, and `test_snapshot_that_differs_only_after_the_end_of_the_log_is_not_logged`.
 - **Open:** a directory of format 4 accepts another fork's files that an earlier release wrote. Those hold nothing that
   names their fork. Recording the last untagged step at an upgrade would catch the longer logs among them, but would end the return to

@@ -5,5 +5,5 @@
 - **Cause:** a regression of [the members' copy of that evidence](backup-without-host-evidence-readmits-hosts.md). The fork's ledger
   has the lab's copy, and the pool delivers nothing until it is merged. Only a heartbeat merged it, and a lone member gets none.
 - **Fix:** a lone member whose ledger has a copy merges and updates it in each tick. That also repairs existing forks.
-- **Cost:** not measured.
+- **Cost:** [2 µs](../cost-of-correctness-fixes.md#single-operations) in each tick of such a member, with one exclusion.
 - **Test:** `test_lone_member_merges_the_copy_in_its_own_ledger`.

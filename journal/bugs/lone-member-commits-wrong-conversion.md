@@ -7,5 +7,6 @@
   Stored versions need no such check, since the checksum covers them.
   [Every peer's second conversion](peer-faults-that-commit-wrong-steps.md) has since replaced this pass.
 - **Failed attempt:** reporting the fault straight to the replica left the wrong digest in the cross-check, so the right one caused a second restore. It now takes the path of a pool's fault.
-- **Cost:** one pass that converts and hashes the weights, in each step of a lone member without `gradient_delay`. It was not timed.
+- **Cost:** one pass that converts and hashes the weights, in each step of a lone member without `gradient_delay`. The pass that has replaced it takes
+  [0.33 CPU-seconds](../cost-of-correctness-fixes.md#single-operations) at 355M parameters, and 0.5 ms for the demo's model.
 - **Test:** `test_lone_member_finds_its_wrong_conversion`. The simulated pools now report real digests.

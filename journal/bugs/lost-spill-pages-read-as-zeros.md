@@ -12,5 +12,7 @@
   one page each took 0.016, 0.025 and 0.027 s, and the whole files 0.80, 0.82 and 0.84 s.
 - **Failed attempt:** a restore checked the files only at its end. Under real write errors a lost gradient was malformed before that, and the peer exited. Any error of a restore now checks them.
   A lone Muon peer in its smallest cgroup then survived 22 periods of write errors on XFS, and its 35 steps equal `reference`.
-- **Cost:** those syncs for each evaluation of a peer that spills, and a restore after each write error. `export` makes five more hash passes, which were not timed.
+- **Cost:** those syncs for each evaluation of a peer that spills, and a restore after each write error. At 354M parameters,
+  [the syncs took](../cost-of-correctness-fixes.md#spill-files-export-and-fork) 0.12 s a step. `export` makes five more hash passes, and took 17.2 CPU-seconds instead of 14.9 (medians of
+  three).
 - **Tests:** `tests/storage/test_spill_errors.py`, `test_a_failed_write_is_reported_once`.

@@ -10,5 +10,7 @@
   the lab's failed shards, which [withdraws the failure](stale-failure.md).
 - **Rejected.** Only waiting. A doubt holds the sums of all steps, so the older one would never close. The verifier therefore repeats a
   doubted result at once. It can refute it; if it agrees, the hold ends, and the result still waits for another host.
-- **Cost.** In such a pool, a required audit of the newer step's local task begins when the older step closes. Not measured.
+- **Cost.** In such a pool, a required audit of the newer step's local task begins when the older step closes. In the
+  [pool simulator](../cost-of-correctness-fixes.md#audits-in-the-pool-simulator) at `audit_fraction = 1`, the mean step took 16.7 s instead of 16.6, and the longest 28.8 s instead of 24.1.
+  At 0.05, both means were 12.3 s.
 - **Test.** `tests/pool/test_newer_step_audits.py`, `tests/mesh/test_divergence.py`.

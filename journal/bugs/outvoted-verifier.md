@@ -8,5 +8,6 @@
 - **Fix.** The process ends after a result that differs from the original, and at every fault of the peer. If two failure domains have
   contradicted the peer's machine, a later agreement executes no deferred accusation. Those hosts stay suspect, so their next tasks are
   audited.
-- **Cost.** One more start of the verifier for each mismatch, during which the pool holds its sums. Not measured.
+- **Cost.** One more start of the verifier for each mismatch, during which the pool holds its sums. In the [pool simulator](../cost-of-correctness-fixes.md#audits-in-the-pool-simulator),
+  where a launch takes 1 s, a faulty worker was convicted after 20.3 s instead of 19.0.
 - **Test.** `tests/pool/test_faulty_verifier.py`.

@@ -6,5 +6,6 @@
 - **Fix.** Samples and overdue audits take the worker that has gone longest without a confirmed audit, counted from its start.
 - **Limit.** A fault of one process among n can last n turns: up to 7 steps instead of 2 for three workers in the simulator. No choice of samples avoids that.
   With 15 hosts of 8 workers, a turn of 12 steps has about 16 samples at the default fraction, for 120 workers. Sampling all would multiply the audits' work by n.
-- **Cost.** A sample may be of a larger task; not measured.
+- **Cost.** A sample may be of a larger task. In the [pool simulator](../cost-of-correctness-fixes.md#audits-in-the-pool-simulator), with one slower worker on each host, the mean step took
+  18.8 s instead of 19.4, with 28 repetitions instead of 31.
 - **Test.** `test_the_workers_of_a_host_take_turns`. `test_last_sampled_worker_of_a_host_is_found_within_one_turn` is expected to fail.

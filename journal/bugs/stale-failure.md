@@ -7,5 +7,6 @@
   busy for all shards.
 - **Fix.** A failure lasts as long as its lab declines to compute those shards again (`OwnResults.abandoned`). Otherwise that lab withdraws
   it, and every peer relays the withdrawal, which also ends a verdict. The leader omits a lab only for the shards on which it has failed.
-- **Cost.** Two fields in heartbeats. A diverged step can be computed once more after a retraction. Not measured.
+- **Cost.** [One byte](../cost-of-correctness-fixes.md#single-operations) in each heartbeat, and 9 for each failure that it lists. A diverged step can be computed once more after a
+  retraction. In the [mesh model](../cost-of-correctness-fixes.md#new-epochs-in-the-mesh-model), the lab then repeated its 12 failed shards once.
 - **Test.** `tests/mesh/test_divergence.py`.

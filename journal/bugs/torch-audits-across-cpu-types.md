@@ -17,6 +17,7 @@
 - **Limits.** The tolerance remains for a host that no independent repeater of its type audits. If only two hosts have the type and differ slightly, both
   become suspect, and the verifier's tolerance then confirms both. A model that is deterministic in only some runs can get a healthy host excluded.
   Deep models, experts with trained routers and Arm were not measured.
-- **Cost.** A model that is not deterministic needs three results for each audit; not measured.
+- **Cost.** A model that is not deterministic needs three results for each audit. In the [pool simulator](../cost-of-correctness-fixes.md#audits-in-the-pool-simulator) at
+  `audit_fraction = 1`, its steps took 44.3 s instead of 18.4. Those of a deterministic one took 18.4 s with and without the fix.
 - **Checked** on real processes at `audit_fraction = 1`, once: 120 steps of two equal hosts with 6 kills had no mismatch.
 - **Test.** `tests/pool/test_torch_audits.py`, `tests/pool/test_negated_gradients.py`.
