@@ -55,7 +55,7 @@ field, each of which costs a further rendering.
 ### Audits in the pool simulator
 
 These are virtual seconds of `PilotPool` in tests/support/faulty_hosts.py. A shard takes 8 s on one thread, and each worker has one core. Where two or three seeds ran,
-their figures differed by at most 0.02 s, except in the row of kills. "Local" workers are on the peer's machine. A repetition is an audit by a worker or by the verifier.
+their figures differed by at most 0.02 s, except in the rows that give two. "Local" workers are on the peer's machine. A repetition is an audit by a worker or by the verifier.
 
 | Fix | Disabled by | Scenario | Without | With |
 |---|---|---|---|---|
@@ -72,6 +72,7 @@ their figures differed by at most 0.02 s, except in the row of kills. "Local" wo
 | [A retry ends no doubt](bugs/retry-ends-doubt-in-killed-workers-chunks.md) | No test of `attempt_count` | 3 hosts of 1 worker, 1 shard with one chunk that is rightly 30 times larger, and its worker is killed at the hold | 9.68; 0 | 17.68; 1 |
 | That fix, and [the norm test at a restart](bugs/restarted-assignment-skips-the-whole-norm-test.md), each by itself | The same; no `check_delivered_terms` | 4 hosts of 2 workers, 8 ordinary shards, 40 steps with a kill each, two seeds with 33 restarts of the assignment | Means 16.88 and 19.33; 25 repetitions | The same |
 | [A new verifier after a mismatch](bugs/outvoted-verifier.md) | No `replace_process` in `_finish_job` | One host of 3 workers scales its sums by 100, and a launch takes 1 s. The time until the verdict | 19.0 | 20.3 |
+| | | One of 3 hosts flips a low bit, fraction 1/3. The sum of the next six steps, in two seeds | 99.5, 108.1 | 108.0, 108.1 |
 | [Audits of new machines](bugs/excluded-host-returns-unaudited.md) | No host is excluded | 6 new machines of 1 worker in each step, 6 shards, 5 steps | 8.04; 0 | 16.04; 30 |
 | | The saved steps count | The first step of a restarted peer, 3 hosts, 3 shards | 17.55; 1 | 16.67; 4 |
 | [A credit's timeout](bugs/frozen-sender-keeps-its-credit.md) | No limit on silent polls | The set-up of its test, with a pause of 7 or 20 s. The sum of five steps | 53.8 | 53.8, and one more link |
@@ -97,7 +98,7 @@ In `start_failed_mesh` of tests/mesh/test_divergence.py, the withdrawal of a las
 
 ### Spill files, `export` and `fork`
 
-The commands read step 1 of a reference run of GPT-2 355M that 4aa466f6 had stored, on ext4. The three commits ran in turn. For `fork`, the function that reads the cgroup's
+The commands restore step 1 of a reference run of GPT-2 355M from the gradient that 4aa466f6 had stored, on ext4. The three commits ran in turn. For `fork`, the function that reads the cgroup's
 memory limit returned 2,048 MiB, so the kernel enforced nothing.
 
 | | Parent of eb26ff97 | eb26ff97, which checks spill files and hashes | 86621c8c |
@@ -139,3 +140,75 @@ Times are the CPU time of one thread, and the median of five repetitions of a lo
 | `_find_mesh_ids` for three members | 0.50 ms |
 | The hash of a row of 1,025 tokens | 2.1 µs |
 | `add_packed` of two wide sums of 4,096 values, before and after cd8c4212 | 154 and 158 µs; 118 and 116 µs |
+| `read_record` of the log | 10 µs |
+| `HeadComparison` for a link's first heartbeat; for a later one; `list_unresolved_contradictions` with 16 members | 12 µs; 0.2 µs; 2.3 µs |
+| `check_mesh_identity` | 22 µs |
+| `_thin_checkpoints` with six checkpoints | 0.34 ms |
+| `is_snapshot_intact` at 355M parameters, three times, all threads | 1.40, 1.34 and 1.33 s |
+| `get_curves` for 10,000 steps, of which 5,000 were missed: the first call without and with reads of the log; later calls | 7.8 and 69 ms; 3 ms |
+| The test of `_is_evaluation_step` | 0.2 µs |
+| `_compute_loss_weight` for 2,048 sequences, in two steps after an amendment from 1,024 to 2,500 tokens | 42 and 55 ms |
+| `describe_files` for 1,000 files, three times, wall time | 0.33, 0.27 and 0.24 s |
+| `check_parents` for 1,000 directories | 5.0 ms |
+| `detect_reloads` with 1,575 modules | 0.95 ms |
+| Reading and hashing the sources of 179 modules, 2.7 MB | 3.5 ms |
+| `zero_` of 1,024 offsets | 0.5 µs |
+| For examples/custom_model, after a first call: `create_engine`; `create_meta_modules` | 13 ms; 4.7 ms |
+| `find_network_host` | 46 µs |
+| `get_revocation_attributes` | 82 µs |
+| The encoding of `ReceivingPaused` | 22 bytes |
+
+### `prepare` by kind of record
+
+CPU-seconds of `prepare --threads 1`, with the two commits in turn, so each figure has all fixes together. The tokenizer is a BPE of 2,048 tokens, and the text is from Python's
+standard library. Unless stated, the input is 4,000 chats of four messages of 300 characters, and the template is ChatML with reasoning, calls and one further field.
+The machine's load changed during the runs, so compare the figures of one row only.
+
+| Records | 4aa466f6 | 86621c8c | Ratio of the medians |
+|---|---|---|---|
+| Ordinary chats | 3.3, 4.9, 5.1 | 6.5, 7.3, 7.2 | 1.4 |
+| A greeting, a question and an answer | 2.9, 4.3, 4.2 | 5.5, 6.4, 6.1 | 1.5 |
+| Two text parts a message, for a template that takes only strings | 3.7, 5.3, 5.1 | 7.5, 8.7, 8.9 | 1.7 |
+| One call with `arguments` | 7.2, 7.6, 7.7 | 9.1, 9.4, 9.8 | 1.2 |
+| Its `args` repeat them | 7.3, 7.4, 7.7 | 9.5, 9.8, 10.3 | 1.3 |
+| It has only `args`, with a null | 7.3, 7.3, 8.0 | 10.0, 10.2, 10.1 | 1.4 |
+| Empty `arguments` beside `extra_content` | 7.4, 5.4, 4.8 | 8.1, 5.6, 6.7 | 1.2 |
+| One call after generation tags | 4.9, 4.3, 4.2 | 6.2, 7.0, 6.1 | 1.4 |
+| Two unknown fields that the template prints | 4.6, 4.3, 4.7 | 6.8, 6.4, 7.0 | 1.5 |
+| `reasoning_content`, repeated in a JSON string of `reasoning_details` | 7.8, 5.7, 5.9 | 8.0, 8.0, 7.9 | 1.3 |
+| A prompt token that strips the whitespace of the answers | 3.2, 5.1, 4.4 | 6.7, 7.2, 4.3 | 1.5 |
+| 4,000 text pairs of 1,200 characters | 3.3, 4.0, 3.5 | 4.8, 4.0, 4.5 | 1.3 |
+| Their prompts end with such a token | 3.1, 5.0, 4.5 | 6.0, 6.4, 3.8 | 1.3 |
+| Rendered chats as text, with `--keep-special-tokens` | 2.4, 3.9, 4.0 | 3.2, 4.0, 3.9 | 1.0 |
+| 8,000 texts of 1,200 characters | 4.7, 3.9, 5.7 | 4.4, 4.5, 6.1 | 1.0 |
+| `--part 1/2` of 2,000 such texts in 0.8 MB of gzip | 1.4, 1.7, 1.7 | 1.4, 2.0, 1.9 | 1.2 |
+| 10 more chats for a corpus of 4,001 that 4aa466f6 wrote | 1.1, 1.3, 1.3 | 7.9, 8.0, 6.0 | 6.1 |
+
+### A first start and an export with chats
+
+The corpus is 40,000 of those ordinary chats, with 18.6M training tokens, and the model has the demo's size. The three columns ran in turn.
+
+| CPU-seconds | 4aa466f6 | 86621c8c, corpus of format 4 | 86621c8c, format 5 |
+|---|---|---|---|
+| `reference --until-step 1` | 1.6, 1.6, 1.5 | 1.2, 1.7, 1.8 | 1.1, 1.7, 1.7 |
+| `export` | 1.2, 1.1, 1.1 | 0.7, 1.1, 1.3 | 0.7, 1.0, 1.2 |
+
+In one run of each format under `cProfile`, `record_provenance` took 80 ms for format 4, of which `_scan_answer_stop_ids` took 56, and 24 ms for format 5. `check_new_stream` took 19 and 16 ms.
+
+### Commands and starts
+
+Wall times in seconds, for a mesh of three peers on one machine and a model of the demo's size. The two commits ran in turn, so each figure has all fixes together.
+
+| | 4aa466f6 | 86621c8c |
+|---|---|---|
+| `invite` | 0.5, 0.7, 1.4 | 0.7, 0.8, 1.0 |
+| `invite --withdraw` of an unused token | 0.5, 0.8, 0.9 | 0.7, 0.8, 1.1 |
+| `invite --withdraw` of a used token | 1.2, 1.2, 1.7 | 1.0, 1.4, 1.7 |
+| `join` | 1.0, 0.9, 1.1 | 0.8, 0.8, 1.2 |
+| `members add` | 0.8, 0.8, 2.6 | 0.6, 0.9, 1.5 |
+| `credential --output` | 0.8, 0.8, 0.6 | 0.6, 1.5, 1.0 |
+| `credential --revoke` | 0.8, 0.8, 0.5 | 0.7, 1.7, 1.1 |
+| From the first start of the peers and of the only pilot to step 1 | 4.2, 3.6, 4.1 | 4.4, 4.3, 4.3 |
+| From the start of that pilot and its peer, in a renamed directory, to the next step | 13.4, 13.8, 13.5 | 13.7, 14.3, 14.3 |
+
+`reference --until-step 0` of examples/custom_model took 15.6, 11.1 and 11.9 s at the parent of 792148f9. At that commit, whose probes run in turn, it took 24.7, 17.2 and 15.2 s.

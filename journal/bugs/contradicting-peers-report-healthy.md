@@ -4,7 +4,7 @@
 - **Symptom:** one of two members restored an abandoned history of equal length. Each logged a warning, but both were current, with different checksums.
 - **Cause:** one opponent is no majority of two, and a contradiction without a majority had no effect on the status.
 - **Fix:** a peer that a member contradicts, and that reaches no majority without such members, is stalled and not current. `status` names them.
-- **Cost:** up to three passes over the members for each status; not measured.
+- **Cost:** up to three passes over the members for each status, each of [2 µs](../cost-of-correctness-fixes.md#single-operations) with 16 members.
 - **Limit:** only the status has changed. Neither peer exits, and the restored one still recovers from the other. Of two histories of different length,
   only the peer with the longer one sees the contradiction.
 - **Open:** if both have equal weights, a rejected proposal still makes the log call the leader's machine faulty. No fix was tried, for lack of time.

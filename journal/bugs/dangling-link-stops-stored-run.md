@@ -4,5 +4,5 @@
 - **Symptom.** A run whose pattern had always matched a stale link could not resume.
 - **Cause.** Every listing checked the links.
 - **Fix.** The check is among those of a new run, source or input. A stored run's manifest detects a missing file.
-- **Cost.** Not measured.
+- **Cost.** A new run, source or input expands the pattern's directories once more: [5 ms](../cost-of-correctness-fixes.md#single-operations) for 1,000 local directories.
 - **Test.** `test_dangling_link_stops_only_a_new_run`.

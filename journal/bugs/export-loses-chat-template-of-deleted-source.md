@@ -7,6 +7,6 @@
   first opens it, after comparing its first and last block with the manifest. An added source is keyed by its digest, since a fork
   can give its name other tokens. The record precedes the files. If a source's manifest shows chats, and it is neither recorded nor
   readable, `export` requires `--tokenizer`. That happens in a lab that never opened it, or if it was deleted before the upgrade.
-- **Cost.** That refusal. At the first start, each prepared source's `prepare.json`, tokenizer and two blocks are read, and up to
-  two million tokens if it has special tokens. The time is not measured. Earlier releases ignore the new field.
+- **Cost.** That refusal. At the first start, each prepared source's `prepare.json`, tokenizer and two blocks are read, and up to two million tokens if it has special tokens. That took
+  [24 ms](../cost-of-correctness-fixes.md#a-first-start-and-an-export-with-chats) for one source with a vocabulary of 2,048. Earlier releases ignore the new field.
 - **Test.** `test_export_is_the_same_after_its_chats_are_replaced_or_deleted`.

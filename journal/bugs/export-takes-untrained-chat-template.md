@@ -11,7 +11,8 @@
   It also matched the chats of another corpus in the same source.
 - **Second fix.** Format 4 has used its template if it had `--chat-template`, or if a prompt has a special token that no text pair can have. Otherwise that is
   unknown. If it then decides between two different templates, `export` refuses, and takes the template of `--tokenizer`.
-- **Cost.** That refusal, also for conversations whose prompts have no special token. A corpus of format 4 is read once more, up to its first such token. Not measured.
+- **Cost.** That refusal, also for conversations whose prompts have no special token. A corpus of format 4 was read once more, up to its first such token, until commit e228b0a9 removed that
+  search. With all fixes together, an export of a run on chats took [1.0 CPU-seconds instead of 1.1](../cost-of-correctness-fixes.md#a-first-start-and-an-export-with-chats).
 - **Tests.** `test_template_is_one_that_rendered_trained_tokens`, `test_source_without_a_weight_does_not_replace_the_template_of_the_base`,
   `test_template_of_prepare_format_4_may_print_a_field_in_its_header`, `test_text_pairs_of_prepare_format_4_do_not_select_the_template`,
   `test_text_pairs_of_prepare_format_4_are_exported_if_one_template_is_possible`.

@@ -4,5 +4,5 @@
 - **Symptom.** If no held-out sample had a target, `status` kept the step and the losses of an earlier evaluation until the peer restarted.
 - **Cause.** A commit counted as an evaluation only if it had a loss, while a start went by the run's schedule.
 - **Fix.** Both go by the schedule.
-- **Cost.** Not measured.
+- **Cost.** One lookup in the schedule for each commit: [0.2 µs](../cost-of-correctness-fixes.md#single-operations).
 - **Test.** `test_evaluation_without_a_loss_replaces_the_previous_one`.

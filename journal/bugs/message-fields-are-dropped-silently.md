@@ -10,7 +10,7 @@
   only for one role, or only in part.
 - **Regression.** Another tester (a model) noticed that `extra_content` and `function_signature` counted as metadata, so their text was dropped without even the
   former warning. Only signatures of reasoning are now exempt, also within `extra_content`: `test_text_under_a_name_that_resembles_metadata_is_refused`.
-- **Cost.** A data set with an unusual annotation needs the option, also to continue an earlier corpus. One more rendering of a record for each
-  such string that the template prints. Speed is not measured.
+- **Cost.** A data set with an unusual annotation needs the option, also to continue an earlier corpus. One more rendering of a record for each such string that the template prints. With all
+  checks of chats together, `prepare` of chats with two such fields took [6.8 CPU-seconds instead of 4.6](../cost-of-correctness-fixes.md#prepare-by-kind-of-record).
 - **Test.** `test_lost_or_misplaced_text_is_refused`, `test_reasoning_may_be_repeated_in_other_fields`, `test_omitted_text_of_an_unknown_field_is_refused`,
   `test_metadata_and_repeated_text_may_be_omitted`, `test_omitted_field_is_not_skipped_as_malformed`.

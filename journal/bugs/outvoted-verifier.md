@@ -9,5 +9,5 @@
   contradicted the peer's machine, a later agreement executes no deferred accusation. Those hosts stay suspect, so their next tasks are
   audited.
 - **Cost.** One more start of the verifier for each mismatch, during which the pool holds its sums. In the [pool simulator](../cost-of-correctness-fixes.md#audits-in-the-pool-simulator),
-  where a launch takes 1 s, a faulty worker was convicted after 20.3 s instead of 19.0.
+  where a launch takes 1 s, a faulty worker was convicted after 20.3 s instead of 19.0. With three hosts, the six steps after a fault took 0 or 8.5 s longer, in two seeds.
 - **Test.** `tests/pool/test_faulty_verifier.py`.

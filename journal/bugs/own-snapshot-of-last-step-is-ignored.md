@@ -9,5 +9,5 @@
   The accepted record alone is no proof: after a restore, a retrained step can be accepted beside its leftover snapshot, and not commit.
 - **Limit:** a log that lacks exactly its last entry and shows no damage looks like that restored one. Its peer fetches the step. If every member's
   log lacks it, a leader inherits the same record from the votes. Nothing is lost: `test_logs_that_lack_exactly_their_last_entry_get_the_same_record_again`.
-- **Cost:** not measured; a start with a damaged log reads one more entry.
+- **Cost:** from the diff, not timed: a start with a damaged log reads one snapshot's log entry, and hashes two records.
 - **Test:** `test_snapshot_of_the_accepted_record_repairs_only_a_damaged_log`.

@@ -5,5 +5,5 @@
 - **Cause:** each thread of the speed measurement created its own engine, which adds and removes a process-wide hook of PyTorch.
   The threads also restored each other's backend of `torch.compile`, and could leave it changed.
 - **Fix:** the engines are created, and the backend is set, before the threads start.
-- **Cost:** not measured. The engines are created in turn, but no longer measure their memory.
+- **Cost:** the engines are created in turn, but no longer measure their memory. Each takes [13 ms](../cost-of-correctness-fixes.md#single-operations) for examples/custom_model.
 - **Tests:** the two `speed_measurement` tests of tests/model/test_custom_shared_tensors.py.

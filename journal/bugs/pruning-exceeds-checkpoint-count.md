@@ -6,5 +6,5 @@
 - **Fix:** it first selects among checkpoints and old snapshots together, and removes the rest. The selection is the same. If that removal
   fails, the gradients are still pruned.
 - **Remains:** the snapshots that a lagging peer's fetches keep, for up to four intervals, take space that `plan` does not count.
-- **Cost:** a further listing of the directory for each pruning; not measured.
+- **Cost:** A second selection, with its listings of the directory, for each pruning: [0.3 ms](../cost-of-correctness-fixes.md#single-operations) with six checkpoints.
 - **Test:** `test_delayed_pruning_never_exceeds_the_checkpoint_count`.

@@ -9,8 +9,8 @@
   does not wait for the ledger, so a first start and a reboot of all peers cannot deadlock. A leader has always recovered.
   The confirmation of a withdrawal still waits only for the reachable members, and names the others. The stored format still rises
   with any majority; a first version delayed that too, which an existing test refused.
-- **Cost:** after a reboot, pilots wait until the peer can vote, or reaches a majority of recovered others: with three members, for both others.
-  Speed is not measured.
+- **Cost:** after a reboot, pilots wait until the peer can vote, or reaches a majority of recovered others: with three members, for both others. With all fixes together and both other
+  members up, a moved peer's pilot completed a step [14.3 s after their start instead of 13.5](../cost-of-correctness-fixes.md#commands-and-starts).
 - **Test:** `tests/mesh/test_ledger_majority.py`.
 - **Incomplete at first.** A model noticed that a recovered peer still counted restored members. In the simulator, a peer that had missed a
   withdrawal called its ledger current beside the restored lab. No wrong step followed in ten timings, since a leader resigns without a

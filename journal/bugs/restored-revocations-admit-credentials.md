@@ -14,8 +14,9 @@
 | Refuse the waiting workers, or withhold only their `Setup` | A pilot counts both as its workers' failures |
 | Wait for a majority after every start | A mere restart would cost pilots their timeout |
 
-- **Cost:** at a first start, and after a reboot or a move, pilots find the peer unreachable until it reaches a majority, plus up to about a
-  second, its polling interval. The ledger holds each lab's list. Speed is not measured.
+- **Cost:** at a first start, and after a reboot or a move, pilots find the peer unreachable until it reaches a majority, plus up to about a second, its polling interval. The ledger holds
+  each lab's list. With all fixes together and both other members up, a moved peer's pilot completed a step
+  [14.3 s after their start instead of 13.5](../cost-of-correctness-fixes.md#commands-and-starts). At a first start, that was 4.3 s instead of 4.1.
 - **Open:** a revocation that no other member holds is lost by a restore together with a reboot or a move: that of a lone member, or one made while
   the peer reached no majority. No copy exists then.
 - **Why no peer can fix that:** a stopped lone member's directory is copied. In history 1 the copy is a move, and starts on a new machine. In history 2

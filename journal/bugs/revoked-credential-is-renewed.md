@@ -4,5 +4,5 @@
 - **Symptom:** "renewed" in the log, while the pool refused every new job.
 - **Cause:** the renewer had its own rule, which tested the digest, but not the generation or the fork.
 - **Fix:** it and the transport share `Revocations.includes_certificate`.
-- **Cost:** none known. Speed is not measured.
+- **Cost:** each renewal parses the certificate once more: [82 µs](../cost-of-correctness-fixes.md#single-operations).
 - **Test:** `test_credential_of_another_generation_or_fork_is_not_renewed`.

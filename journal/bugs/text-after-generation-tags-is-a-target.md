@@ -5,5 +5,5 @@
 - **Cause.** The last span was extended through the end token, across any text of the record.
 - **Fix.** If anything lies between them, the end token gets a span of its own.
 - **Failed attempt.** That first applied only to the text of known fields. Another tester (a model) got a custom field and the template's own text as targets.
-- **Cost.** Not measured.
+- **Cost.** With all checks of chats together, `prepare` of calls after such tags took [6.2 CPU-seconds instead of 4.3](../cost-of-correctness-fixes.md#prepare-by-kind-of-record).
 - **Tests.** `test_tags_may_leave_a_part_of_the_answers_as_context`, `test_only_the_end_token_is_a_target_after_the_tags`.

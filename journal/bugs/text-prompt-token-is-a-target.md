@@ -4,5 +4,5 @@
 - **Symptom.** `<|assistant|>` at the end of `prompt` was a target if `completion` began with whitespace.
 - **Cause.** A pair without a template bypassed the correction of the answer's start.
 - **Fix.** Both paths use that correction.
-- **Cost.** Not measured.
+- **Cost.** With all checks of chats together, `prepare` of such pairs took [6.0 CPU-seconds instead of 4.5](../cost-of-correctness-fixes.md#prepare-by-kind-of-record).
 - **Test.** `test_text_prompt_token_that_strips_whitespace_is_no_target`.
