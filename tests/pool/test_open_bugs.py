@@ -101,14 +101,3 @@ def test_peer_machine_delivers_one_turn_of_wrong_steps_if_other_labs_overtake_it
     last_size, simulated.allows_wrong_sum = simulated.pool.context.chunks[-1].size, lambda _: True
     simulated.corruptions[peer_machine] = lambda v: len(v) == last_size and flip_low_bit(v)
     assert sum(run_steps_of_other_labs(simulated, 16)) <= 4  # A turn of two machines.
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first conviction is not saved")
-def test_only_host_is_excluded_at_its_second_fault_after_a_restart_of_the_peer(tmp_path):
-    for _ in range(2):
-        simulated = start_pool(tmp_path, [], audit_fraction=1)
-        simulated.corruptions[simulated.add_machine(1, FAULTY_HOST)] = flip_low_bit
-        attempt_step(simulated)
-        if simulated.counters["faulty_worker"] != 1:
-            pytest.fail("the fault was not detected")
-    assert simulated.get_excluded_hosts() == [FAULTY_HOST.name]

@@ -52,6 +52,8 @@ class HostEvidence(
     version: Literal[1] = 1
     exclusions: tuple[Exclusion, ...] = ()
     suspicions: tuple[Suspicion, ...] = ()
+    convictions: tuple[Host, ...] = ()
+    """The hosts that have miscomputed, and were not excluded because the pool had no other."""
     is_incomplete: bool = False
     """Earlier evidence was unreadable, so every machine begins as a suspect.
 
@@ -101,6 +103,7 @@ class HostEvidence(
             self.record_retractions(copy.retracted_steps),
             exclusions=tuple(dict.fromkeys([*own.exclusions, *other.exclusions])),
             suspicions=tuple(dict.fromkeys([*own.suspicions, *other.suspicions])),
+            convictions=tuple(dict.fromkeys([*own.convictions, *other.convictions])),
             is_incomplete=own.is_incomplete or other.is_incomplete,
             revision=max(self.revision, copy.revision),
             accusations=copy.accusations | self.accusations,
@@ -119,7 +122,7 @@ class HostEvidence(
 
     def readmit_host(self, name: str | None) -> "HostEvidence":
         """Return the evidence without host `name`. None ends `is_incomplete`."""
-        names = {e.host.name for e in self.exclusions} | {s.host.name for s in self.suspicions}
+        names = {host.name for host in self._list_hosts()}
         if name is None and not self.is_incomplete:
             raise InputError("hosts.json is complete: no unlisted host is suspect")
         if name is not None and name not in names:
@@ -132,6 +135,9 @@ class HostEvidence(
         readmissions = self.readmissions | {uuid.uuid4().hex: name}
         return replace(self._remove_host(name), readmissions=readmissions)
 
+    def _list_hosts(self) -> list[Host]:
+        return [*self.list_new_hosts(HostEvidence()), *self.convictions]
+
     def _apply_readmissions(self, other: "HostEvidence") -> "HostEvidence":
         """Apply those that only `other` records, unless it lacks an accusation of that host."""
         names = {name for key, name in other.readmissions.items() if key not in self.readmissions}
@@ -141,10 +147,12 @@ class HostEvidence(
     def _remove_host(self, name: str) -> "HostEvidence":
         if name == _UNLISTED_HOSTS:
             return replace(self, is_incomplete=False)
+        domains = {host.failure_domain for host in self._list_hosts() if host.name == name}
         return replace(
             self,
             exclusions=tuple(e for e in self.exclusions if e.host.name != name),
             suspicions=tuple(s for s in self.suspicions if s.host.name != name),
+            convictions=tuple(h for h in self.convictions if h.failure_domain not in domains),
         )
 
 
@@ -187,11 +195,12 @@ class EvidenceLedger:
 
     @property
     def is_saved(self) -> bool:
-        """Whether a restarted peer would know every exclusion and suspicion."""
+        """Whether a restarted peer would know every exclusion, suspicion and conviction."""
         evidence, saved = self.evidence, self._saved
-        return {*evidence.exclusions, *evidence.suspicions} <= {
+        return {*evidence.exclusions, *evidence.suspicions, *evidence.convictions} <= {
             *saved.exclusions,
             *saved.suspicions,
+            *saved.convictions,
         }
 
     def list_opponents(self) -> list[Host]:
@@ -244,6 +253,15 @@ class EvidenceLedger:
         merged = dict.fromkeys([*self.evidence.suspicions, *suspicions])
         self.update_evidence(suspicions=tuple(merged))
         self._on_accusation([suspicion.host for suspicion in suspicions])
+
+    def add_conviction(self, suspicion: Suspicion) -> None:
+        """One write saves the conviction and `suspicion`. Only a readmission ends the former."""
+        convictions = dict.fromkeys([*self.evidence.convictions, suspicion.host])
+        self.evidence = replace(self.evidence, convictions=tuple(convictions))
+        self.add_suspicions([suspicion])
+
+    def is_convicted(self, host: Host) -> bool:
+        return any(h.failure_domain == host.failure_domain for h in self.evidence.convictions)
 
     def add_confirmation(self, worker: Worker, ready: Collection[Worker]) -> None:
         """A suspicion ends with the last of its machines among `ready`.

@@ -5,6 +5,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
+from weakref import WeakSet
 
 from msgspec.structs import replace
 
@@ -78,8 +79,8 @@ class WorkerManager:
         self._report_numbers = itertools.count(1)
         self._registration_counts: Counter[str] = Counter()
         """Of computing workers, by the id of each CPU set that has a connected one."""
-        self._convicted_workers: dict[str, Worker] = {}
-        """By failure domain, the worker that has miscomputed on a host that was kept."""
+        self._convicted_workers: WeakSet[Worker] = WeakSet()
+        """Further verdicts against one of these belong to the same conviction of its host."""
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory(context.run)
@@ -266,16 +267,18 @@ class WorkerManager:
             return
         workers = (worker for worker in self.ready if not self.is_suspended(worker))
         host, keys = faulty_worker.host, choose_exclusion_keys(faulty_worker, workers)
-        if not (keys or is_always_detected):
-            first_worker = self._convicted_workers.setdefault(host.failure_domain, faulty_worker)
-            if first_worker is not faulty_worker:
-                keys = list_host_keys(faulty_worker.registration)
+        is_conviction = not (keys or is_always_detected or faulty_worker in self._convicted_workers)
+        if is_conviction and self.ledger.is_convicted(host):
+            keys = list_host_keys(faulty_worker.registration)
         action = "excluding the host" if keys else "ending the worker: there is no other host"
         logger.error("worker %s on host %s %s; %s", faulty_worker.name, host.name, reason, action)
         self._context.record_event("faulty_worker", faulty_worker, host=host.name, reason=reason)
+        siblings = self._list_sibling_names(host)
         if keys:
-            siblings = self._list_sibling_names(host)
             self.ledger.add_exclusion(Exclusion(host, reason, frozenset(keys), siblings))
+        elif is_conviction:
+            self._convicted_workers.add(faulty_worker)
+            self.ledger.add_conviction(Suspicion(host, reason, siblings))
         else:
             self.add_suspects([faulty_worker], reason)
         for worker in list(self.connected.values()):
