@@ -39,7 +39,8 @@ def confirm_host(simulated):
 def test_only_host_is_excluded_at_its_second_fault_after_a_restart_of_the_peer(
     tmp_path, is_confirmed
 ):
-    assert not inject_fault(simulated := start_only_host(tmp_path))
+    simulated = start_only_host(tmp_path)
+    assert not inject_fault(simulated)
     if is_confirmed:
         confirm_host(simulated)
     assert inject_fault(start_only_host(tmp_path)) == [FAULTY_HOST.name]
