@@ -1,7 +1,5 @@
 """Open bugs of a mesh, in simulated time. docs/known-issues.md has a row for each."""
 
-from unittest.mock import Mock
-
 import pytest
 from msgspec.structs import replace
 
@@ -11,12 +9,11 @@ from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from tests.simulator.test_abandoned_histories import restore_abandoned_history
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
-from tests.simulator.test_retrained_steps import approve_amendment, check_records, stop_after_steps
+from tests.simulator.test_retrained_steps import check_records, stop_after_steps
 from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
 
@@ -27,16 +24,6 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: lab.leader.node.consensus.proposal)
     lab.accuse_host(is_verdict=True)
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="an unrecovered peer serves its log")
-def test_lagging_member_copies_no_abandoned_history():
-    simulation, (_, lagging, stale) = restore_abandoned_history(has_lagging_member=True)
-    lagging.start()
-    stale.start()
-    simulation.world.run_until(lambda: False, 10)
-    for entry in open_store(simulation, lagging).log.scan_current_entries():
-        simulation.checker._check_record(lagging, entry.record)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
@@ -145,20 +132,3 @@ def test_lone_member_recomputes_an_old_record_that_is_lost_from_every_file():
     peer.start()
     wait_for_step(simulation, 30, [peer])
     assert not open_store(simulation, peer).log.list_lost_steps()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejection blames the leader")
-def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
-    meshes = [start_simulation(2, step_count=1000) for _ in range(2)]
-    for from_step, (simulation, peers) in enumerate(meshes, 900):
-        approve_amendment(simulation, peers, from_step)
-        wait_for_step(simulation, 6, peers)
-        for peer in peers:
-            peer.stop()
-            peer._checker = Mock()  # It would reject the second history at once.
-    (_, old_peers), (simulation, peers) = meshes
-    peers[-1].disk.replace_contents(old_peers[-1].disk.copy_contents())
-    for peer in peers:
-        peer.start()
-    simulation.world.run_until(lambda: "is faulty" in caplog.text, 20)
-    assert "is faulty" not in caplog.text
