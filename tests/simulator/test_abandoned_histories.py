@@ -80,10 +80,9 @@ def test_only_the_member_with_the_abandoned_history_exits(lagging_disk, is_longe
     start_peer(healthy)
     world.run_until(lambda: False, 10)
     assert exited == [stale]
-    assert lagging.committed_step >= len(simulation.checker.records) - 1
-    log = open_store(simulation, lagging).log
-    for record in simulation.checker.records[-2:-1]:
-        assert get_record_hash(log.read_record(record.step)) == hash_record(record)
+    expected = simulation.checker.records[-1]
+    record = open_store(simulation, lagging).log.read_record(expected.step)
+    assert get_record_hash(record) == hash_record(expected)
 
 
 def test_restart_does_not_confirm_an_abandoned_history():
@@ -96,6 +95,25 @@ def test_restart_does_not_confirm_an_abandoned_history():
         assert stale.name in lagging.node.neighbors.reachable
         stale.stop()
     assert lagging.committed_step == step
+
+
+def test_restored_member_serves_the_change_without_which_its_quorum_has_no_link():
+    simulation, (founder, wiped) = start_simulation(2, step_count=1000)
+    backup = founder.disk.copy_contents(), founder.members_file
+    simulation.change_members("add")
+    assert simulation.world.run_until(lambda: not simulation._peer_faults.pending_members, 100)
+    peers = list(simulation.peers.values())
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+    for peer in peers:
+        peer.stop(loses_power=True)
+        peer._checker = Mock()  # It tolerates only one bad disk.
+    founder.disk.replace_contents(backup[0])
+    founder.members_file = backup[1]
+    wiped.disk.replace_contents({})
+    assert len(founder.pinned_members) == 2 and len(wiped.pinned_members) == 3
+    for peer in peers:
+        peer.start()
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
 
 
 def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):

@@ -9,6 +9,7 @@ from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.simulator.test_abandoned_histories import restore_abandoned_history
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
@@ -24,6 +25,17 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: lab.leader.node.consensus.proposal)
     lab.accuse_host(is_verdict=True)
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a member that lacks it is served")
+def test_lagging_member_copies_no_abandoned_history_with_a_change_of_members():
+    simulation, peers = restore_abandoned_history(has_member_change=True, has_lagging_member=True)
+    _, lagging, stale = peers
+    lagging.start()
+    stale.start()
+    simulation.world.run_until(lambda: False, 10)
+    for entry in open_store(simulation, lagging).log.scan_current_entries():
+        simulation.checker._check_record(lagging, entry.record)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")

@@ -5,7 +5,6 @@ would end the peers of the shorter one even if they are the majority.
 
 A restored disk may hold an abandoned history. So a peer that distrusts its disk serves no records
 until a recovery quorum shares its history, and it does not recover from a contradicting member.
-Serving cannot wait for the recovery itself, which may need the others to fetch a change of members.
 """
 
 import logging
@@ -34,8 +33,12 @@ class HeadComparison:
 
     @property
     def is_log_withheld(self) -> bool:
-        context = self._context
-        return context.consensus.state.is_log_unconfirmed and context.membership.is_member
+        """A peer that lacks a change of members is served, since the quorum may need its links."""
+        context, membership = self._context, self._context.membership
+        if not (context.consensus.state.is_log_unconfirmed and membership.is_member):
+            return False
+        steps = (heartbeat.membership.step for heartbeat in context.neighbors.received.values())
+        return any(self._contradictions.values()) or all(s >= membership.step for s in steps)
 
     def is_contradicted_by(self, name: str) -> bool:
         return self._contradictions.get(name, False)
@@ -51,7 +54,7 @@ class HeadComparison:
         context, is_known = self._context, self.is_contradicted_by(sender)
         if not is_known:
             self._compare_heads(sender, heartbeat)
-        if self.is_log_withheld and self._has_matching_quorum():
+        if context.consensus.state.is_log_unconfirmed and self._has_matching_quorum():
             context.consensus.confirm_log()
         if is_known or not self.is_contradicted_by(sender):
             return
