@@ -10,6 +10,10 @@
   L and A have equal disks and messages in both. History 2 is an ordinary failover, in which any other record would split the log.
   Only a further round of consensus before the acknowledgement, which records on a majority that L's ballot has chosen nothing, could exclude it.
   The protocol has no such record, and that was not built.
+- **A second reading (by a model, reasoned and not tested):** the argument assumes that O still votes after its acknowledgement. O could refuse instead,
+  and history 2 would vanish. That alone fixes nothing: the next leader still inherits L's vote, and the refusals would then stall the run.
+  To drop that vote it must know that a whole majority has refused it, but its quorum may include only one of them. So each must store the others' refusals
+  before the acknowledgement, and recover them after a restore, which is that further round. Only with up to three members might the withdrawal itself carry A's refusal.
 - **Rejected:** to wait until the open step commits. A finished or stalled run has no such commit, and a withdrawal is the
   documented way out of one stall.
 - **Cost:** none.
