@@ -295,6 +295,7 @@ def test_factory_with_an_unseeded_embedding_row_is_refused(tmp_path, run_path, s
     environment = {"PYTHONPATH": str(tmp_path)}
     result = run_cli(*reference, environment=environment, expected_status=0 if seed else 2)
     assert ("the initial weights differ between processes" in result.stderr) == (not seed)
+    assert ("torch.empty" in result.stderr) == (not seed)
 
 
 def test_factory_whose_buffer_depends_on_the_process_is_refused(tmp_path, run_path):

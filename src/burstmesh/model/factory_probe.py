@@ -21,8 +21,8 @@ from burstmesh.parent_death import set_parent_death_signal
 _HASH_SEEDS = (0, 1)
 _LOGIT_TOLERANCE = 1e-4
 _REQUIREMENT = (
-    "the model must not depend on the order of a set, on hash(), on an unseeded generator "
-    "or on a variable that model.environment omits"
+    "the model must not depend on the order of a set, on hash(), on an unseeded generator, "
+    "on uninitialized memory (torch.empty) or on a variable that model.environment omits"
 )
 _SEED_HINT = (
     ". To continue this run, set PYTHONHASHSEED=0, which defines its function; if a module was "
