@@ -7,6 +7,6 @@
   If a pass advances a global generator, 64 forward passes must agree too. The search for changed buffers also covers a backward pass. A run of an earlier numerics version gets a warning.
 - **Rejected, on paper:** refusing every draw. Some libraries draw a number for LayerDrop in evaluation mode too, and ignore it.
 - **Open:** an effect that begins only after many calls, that is rarer than about one pass in 64, or that is rare and drawn from the model's own generator.
-  The `late_counter` case is expected to fail.
+  The cases `late_counter` and `rare_private_noise` are expected to fail.
 - **Cost:** four forward and backward passes at a first start, and 64 forward passes for a model that draws numbers.
 - **Test:** `test_noise_or_a_counter_within_the_tolerances_is_refused`.

@@ -29,6 +29,11 @@ def count_call(state, hidden):
     return hidden * (1 + state["count"] * 1e-6)
 
 
+def add_rare_private_noise(state, hidden):
+    generator = state.setdefault("generator", torch.Generator().manual_seed(1))
+    return hidden * (1 + 1e-6 * (torch.rand([], generator=generator) < 0.05))
+
+
 def scale_gradient(hidden, factor):
     (hidden := hidden.clone()).register_hook(lambda gradient: gradient * factor)
     return hidden
@@ -61,6 +66,7 @@ CASES = {
     ),
     "jitter": (None, lambda _, h: h * torch.empty_like(h).uniform_(1 - 1e-6, 1 + 1e-6)),
     "rare_noise": (None, lambda _, h: h * (1 + 1e-6 * (random.random() < 0.05))),
+    "rare_private_noise": (None, add_rare_private_noise),
     "counter": (None, count_call),
     "late_counter": (None, lambda s, h: (count_call(s, h), h * (1 + (s["count"] > 1000)))[1]),
     "plain": (None, lambda _, h: h),
@@ -107,6 +113,7 @@ def expect_acceptance(name, reason):
 LIST_MASK = expect_acceptance("list_mask", "the stage keeps no tensor")
 DATA_MASK = expect_acceptance("data_mask", "the write changes no version counter")
 LATE_COUNTER = expect_acceptance("late_counter", "the check makes too few calls")
+PRIVATE_NOISE = expect_acceptance("rare_private_noise", "only global generators cause more passes")
 
 
 @pytest.mark.parametrize(
@@ -118,11 +125,16 @@ def test_bypass_that_only_one_token_shows_is_refused(name):
 
 
 @pytest.mark.parametrize(
-    "name", ["jitter", "rare_noise", "counter", "backward_noise", LATE_COUNTER]
+    "name", ["jitter", "rare_noise", "counter", "backward_noise", LATE_COUNTER, PRIVATE_NOISE]
 )
 def test_noise_or_a_counter_within_the_tolerances_is_refused(name):
     with pytest.raises(InputError, match="two passes of one sequence give different logits"):
         check_model(name)
+
+
+def test_rare_private_noise_changes_some_of_the_first_64_passes():
+    state = {}
+    assert len({add_rare_private_noise(state, torch.ones(())).item() for _ in range(64)}) == 2
 
 
 @pytest.mark.parametrize("precision", ["full", "mixed"])
