@@ -7,6 +7,6 @@
   A factory's first result is final, and is the one that `data/` stores, since a factory can also have its own generator or initialize a cached tensor in place.
   Built-in models and `init_from` are still created twice. Six factories with such state give the step 1 checksum of 4aa466f6 at numerics version 5, and both refuse a seventh.
 - **Open:** a bit that changes in a factory's weights before their first hash. A second call cannot tell that from a factory's own state.
-  The check also no longer finds two parameters that `torch.from_numpy` made from different, overlapping slices of one array.
+  The copy also [hid overlapping slices of a NumPy array](overlapping-parameters-train-independently.md), which is fixed.
 - **Cost:** a copy of the parameters for each of those operations, not timed. A module-level `nn.Parameter` takes 4 more bytes a value meanwhile.
-- **Tests:** tests/model/test_custom_shared_tensors.py and tests/peer/test_initial_state.py. `test_wrong_creation_of_a_custom_model_is_discarded` and `test_parameters_from_overlapping_slices_of_an_array_are_refused` are expected to fail.
+- **Tests:** tests/model/test_custom_shared_tensors.py and tests/peer/test_initial_state.py. `test_wrong_creation_of_a_custom_model_is_discarded` is expected to fail.

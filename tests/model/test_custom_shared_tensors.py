@@ -92,21 +92,67 @@ def test_rows_between_two_slices_of_a_table_are_not_copied(run):
         assert modules[0].weight.untyped_storage().nbytes() < table.nbytes / 2
 
 
-def create_stages_with_overlapping_slices(_):
-    values = np.ones(WIDTH + 1, np.float32)
-    scale, offset = (nn.Parameter(torch.from_numpy(view)) for view in (values[1:], values[:-1]))
+def create_stages_with_slices(_):
+    values = np.ones(3 * WIDTH, np.float32)
+    scale, offset = (torch.from_numpy(values[index]) for index in SHARED["slices"])
     stage = Function(
-        lambda stage, hidden: hidden * stage.scale + stage.offset, scale=scale, offset=offset
+        lambda stage, hidden: hidden * stage.scale + stage.offset,
+        scale=nn.Parameter(scale),
+        offset=offset if SHARED["is_buffer"] else nn.Parameter(offset),
     )
     return [nn.Embedding(VOCAB_SIZE, WIDTH), stage, nn.Linear(WIDTH, VOCAB_SIZE)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each gets its own copy")
-def test_parameters_from_overlapping_slices_of_an_array_are_refused():
-    factory = f"{__name__}:create_stages_with_overlapping_slices"
-    run = create_run("full", family="custom", factory=factory)
+def create_run_with_slices(monkeypatch, slices, is_buffer=False):
+    monkeypatch.setitem(SHARED, "slices", slices)
+    monkeypatch.setitem(SHARED, "is_buffer", is_buffer)
+    return create_run("full", family="custom", factory=f"{__name__}:create_stages_with_slices")
+
+
+OVERLAPPING_SLICES = [
+    np.s_[1 : WIDTH + 1, :WIDTH],
+    np.s_[:WIDTH, WIDTH - 1 : 2 * WIDTH - 1],
+    np.s_[::3, 1 : 2 * WIDTH : 2],
+]
+
+
+@pytest.mark.parametrize("is_buffer", [False, True])
+@pytest.mark.parametrize("slices", OVERLAPPING_SLICES)
+def test_parameters_from_overlapping_slices_of_an_array_are_refused(monkeypatch, slices, is_buffer):
+    run = create_run_with_slices(monkeypatch, slices, is_buffer)
+    with pytest.raises(InputError, match=r"1\.scale and 1\.offset share memory"):
+        create_initial_weights(run, get_layout(run))
+
+
+@pytest.mark.parametrize("is_buffer", [False, True])
+@pytest.mark.parametrize("slices", [np.s_[:WIDTH, WIDTH : 2 * WIDTH], np.s_[::3, 1::3]])
+def test_adjacent_or_interleaved_slices_of_an_array_are_accepted(monkeypatch, slices, is_buffer):
+    run = create_run_with_slices(monkeypatch, slices, is_buffer)
+    create_initial_weights(run, get_layout(run))
+
+
+def create_stages_with_overlapping_attribute(model):
+    stages = create_stages_with_slices(model)
+    vars(stages[1])["offset"] = stages[1]._buffers.pop("offset")
+    return stages
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only buffers are compared")
+def test_attribute_that_overlaps_a_parameter_through_numpy_is_refused(monkeypatch):
+    run = create_run_with_slices(monkeypatch, OVERLAPPING_SLICES[0], is_buffer=True)
+    factory = f"{__name__}:create_stages_with_overlapping_attribute"
+    run = replace(run, model=replace(run.model, factory=factory))
     with pytest.raises(InputError, match="memory"):
         create_initial_weights(run, get_layout(run))
+
+
+def test_stored_run_with_overlapping_slices_keeps_its_initial_weights(monkeypatch, caplog):
+    layout = get_layout(run := create_run_with_slices(monkeypatch, OVERLAPPING_SLICES[0]))
+    expected = create_initial_weights(run, layout, is_strict=False)
+    assert np.array_equal(
+        create_initial_weights(replace(run, numerics_version=5), layout), expected
+    )
+    assert "share memory" in caplog.text
 
 
 def test_refusal_changes_no_shared_tensor(run):

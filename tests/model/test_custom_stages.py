@@ -238,6 +238,7 @@ BLOCKS = {
     "encoder_layer": lambda: [create_encoder_layer(), create_encoder_layer()],
     "weight_norm": lambda: [nn.utils.weight_norm(nn.Linear(WIDTH, WIDTH))],
     "spectral_norm": lambda: [nn.utils.parametrizations.spectral_norm(nn.Linear(WIDTH, WIDTH))],
+    "hooked_spectral_norm": lambda: [nn.utils.spectral_norm(nn.Linear(WIDTH, WIDTH))],
     "recurrent": lambda: [
         Function(lambda stage, h: stage.gru(h)[0], gru=nn.GRU(WIDTH, WIDTH, batch_first=True))
     ],
@@ -301,7 +302,7 @@ def build_factory(name):
 FACTORIES = type("Factories", (), {name: build_factory(name) for name in BLOCKS | INVALID_BLOCKS})
 
 INACTIVE_BOUND = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the check's weights are within the bound"
+    strict=True, raises=pytest.fail.Exception, reason="the check's pass has no clamping operator"
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore:`torch.nn.utils.weight_norm` is deprecated")
@@ -375,8 +376,8 @@ def test_valid_model_passes_the_comparison_of_gradients(name, precision):
         ("slow_number", "each call changes a buffer or an attribute of the module 1"),
         ("inactive_hook", r"1\.bias has a gradient hook"),
         ("accumulation_hook", r"1\.bias has a gradient hook"),
-        pytest.param("upper_bound", r"modifies the parameter 1\.scale", marks=INACTIVE_BOUND),
-        pytest.param("lower_bound", r"modifies the parameter 1\.scale", marks=INACTIVE_BOUND),
+        ("upper_bound", r"modifies the parameter 1\.scale"),
+        ("lower_bound", r"modifies the parameter 1\.scale"),
         ("side_channel", "the loss is .* exchange only one"),
         ("hidden_side_channel", "exchange only one"),
         ("shared_mask", "the loss is .* exchange only one"),
@@ -754,3 +755,100 @@ def test_required_safetensors_release_stores_complex64():
     project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
     requirements = {item.name: item for item in map(Requirement, project["dependencies"])}
     assert "0.6.2" not in requirements["safetensors"].specifier
+
+
+def replace_scale_update(monkeypatch, update_scale, wrap_stage=lambda stage: stage):
+    def apply_scale(stage, hidden):
+        update_scale(stage.scale)
+        return hidden * stage.scale
+
+    def create_blocks():
+        scale = nn.Parameter(torch.arange(float(WIDTH)))
+        return [wrap_stage(Function(apply_scale, scale=scale))]
+
+    return replace_blocks(monkeypatch, create_blocks)
+
+
+CLAMPS = {
+    "clip": lambda p: p.data.clip_(-100, 100),
+    "slice": lambda p: p.data[1:].clamp_min_(-100),
+    "out": lambda p: torch.clamp(p.data, max=100, out=p.data),
+    "assignment": lambda p: setattr(p, "data", p.data.clamp(max=100)),
+    "copy": lambda p: p.data.copy_(torch.minimum(p, torch.tensor(100.0))),
+    "norm": lambda p: p.data[None].renorm_(2, 0, 1000),
+    "indexed": lambda p: p.data.masked_fill_(p > 100, 100),
+    "conditional": lambda p: p.max() > 100 and p.data.clamp_(max=100),
+}
+
+
+def clamp_and_restore(parameter):
+    original = parameter.detach().clone()
+    parameter.data.clamp_(max=100).copy_(original)
+
+
+HARMLESS_WRITES = {
+    "mask": lambda p: p.data.mul_(torch.arange(WIDTH) > 0),
+    "padding": lambda p: p.data[0].zero_(),
+    "assignment": lambda p: setattr(p, "data", p.data.contiguous()),
+    "clamped_copy": lambda p: p.data.clone().clamp_(max=100),
+    "restored": clamp_and_restore,
+}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=[INACTIVE_BOUND] if name in ("indexed", "conditional") else [])
+        for name in CLAMPS
+    ],
+)
+def test_clamp_of_a_parameter_within_its_bounds_is_refused(monkeypatch, name):
+    run = replace_scale_update(monkeypatch, CLAMPS[name])
+    with pytest.raises(InputError, match=r"modifies the parameter 1\.scale"):
+        create_initial_weights(run, get_layout(run))
+
+
+def test_clamp_of_a_parameter_in_a_compiled_stage_is_refused(monkeypatch):
+    run = replace_scale_update(monkeypatch, CLAMPS["clip"], torch.compile)
+    with pytest.raises(InputError, match=r"modifies the parameter 1\._orig_mod\.scale"):
+        create_initial_weights(run, get_layout(run))
+
+
+@pytest.mark.parametrize("name", HARMLESS_WRITES)
+def test_write_that_does_not_change_the_training_is_accepted(monkeypatch, name):
+    run = replace_scale_update(monkeypatch, HARMLESS_WRITES[name])
+    create_initial_weights(run, get_layout(run))
+
+
+def create_conditional_stage(has_operands=True):
+    """With operands, it raises in the search for clamps."""
+
+    def call_operator(stage, hidden):
+        if has_operands:
+            return torch.cond(hidden.sum() > 0, lambda x: stage.linear(x), torch.sin, (hidden,))
+        return torch.cond(hidden.sum() > 0, lambda: stage.linear(hidden), lambda: 2 * hidden)
+
+    return Function(call_operator, linear=nn.Linear(WIDTH, WIDTH))
+
+
+@pytest.mark.parametrize("has_operands", [False, True])
+def test_conditional_stage_keeps_its_results_after_the_search_for_clamps(monkeypatch, has_operands):
+    run = replace_blocks(monkeypatch, lambda: [create_conditional_stage(has_operands)])
+    expected = np.concatenate(run_stages(run, create_weights(run)))
+    create_initial_weights(run, get_layout(run))
+    assert np.array_equal(np.concatenate(run_stages(run, create_weights(run))), expected)
+
+
+@INACTIVE_BOUND
+def test_clamp_of_a_parameter_after_a_conditional_operator_is_refused(monkeypatch):
+    run = replace_blocks(
+        monkeypatch, lambda: [create_conditional_stage(), *create_bounded_scale(max=100)]
+    )
+    with pytest.raises(InputError, match=r"modifies the parameter 2\.scale"):
+        create_initial_weights(run, get_layout(run))
+
+
+def test_stored_run_with_a_clamp_stays_open_to_new_members(caplog):
+    run = replace(create_custom_run("upper_bound"), numerics_version=5)
+    create_initial_weights(run, get_layout(run))
+    assert "modifies the parameter 1.scale" in caplog.text

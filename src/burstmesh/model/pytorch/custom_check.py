@@ -15,9 +15,11 @@ from burstmesh.errors import InputError
 from burstmesh.model.layout import Chunk, Layout
 from burstmesh.model.pytorch.autograd_stage import use_call_modes, use_eager_backend
 from burstmesh.model.pytorch.custom import CustomModel
+from burstmesh.model.pytorch.custom_clamps import find_clamped_parameter
 from burstmesh.model.pytorch.custom_history import find_history_problem
 from burstmesh.model.pytorch.factory_modules import hash_constants, hash_tensors, seed_generators
 from burstmesh.model.pytorch.losses import sum_token_losses
+from burstmesh.model.pytorch.private_modules import find_overlapping_tensors
 from burstmesh.model.stage import Floats, OpenStage, get_loss_scale
 from burstmesh.model.tensors import read_tensor, write_tensor
 from burstmesh.model.weights import ChunkWeights
@@ -87,10 +89,24 @@ def check_custom_model(
         if stateful_name:
             _refuse_new_run(run, InputError(f"{prefix}: {_describe_state_change(stateful_name)}"))
     modules.zero_grad()  # The next passes need that memory.
-    if problem := find_history_problem(run, modules, torch.from_numpy(tokens).long()[None, :-1]):
+    ids = torch.from_numpy(tokens).long()[None, :-1]
+    if problem := find_history_problem(run, modules, ids):
         _refuse_new_run(run, InputError(f"{prefix}: {problem}; {_REQUIREMENTS}"))
     if hook_problem:
         _refuse_new_run(run, InputError(f"{prefix}: {hook_problem}"))
+    if clamped_name := find_clamped_parameter(run, modules, ids):
+        message = f"{_describe_modification(clamped_name)}, so use a clamped copy in forward"
+        _refuse_new_run(run, InputError(f"{prefix}: {message}"))
+
+
+def check_memory_overlap(run: RunConfig, modules: nn.Sequential) -> None:
+    """`modules` must have the factory's own memory, since a copy can separate its tensors."""
+    if names := find_overlapping_tensors(modules):
+        message = (
+            f"model.factory = {run.model.factory!r}: {names[0]} and {names[1]} share memory; "
+            "assign one nn.Parameter to both modules to tie them, or clone the values"
+        )
+        _refuse_new_run(run, InputError(message))
 
 
 def _check_repeated_pass(

@@ -1,6 +1,7 @@
 """The initial weights of a custom model, and its export."""
 
 import logging
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,11 @@ from burstmesh.errors import InputError
 from burstmesh.memory import allocate_state_array
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
-from burstmesh.model.pytorch.custom_check import check_custom_model, sample_logits
+from burstmesh.model.pytorch.custom_check import (
+    check_custom_model,
+    check_memory_overlap,
+    sample_logits,
+)
 from burstmesh.model.pytorch.factory_modules import (
     create_seeded_modules,
     hash_tensors,
@@ -36,7 +41,8 @@ def create_custom_weights(run: RunConfig, layout: Layout, is_strict: bool = True
 
     With `is_strict`, refuse a model that workers would not compute as PyTorch does.
     """
-    with create_private_modules(run) as modules:
+    check_originals = partial(check_memory_overlap, run) if is_strict else None
+    with create_private_modules(run, check_originals) as modules:
         return _extract_weights(run, layout, modules, is_strict)
 
 
