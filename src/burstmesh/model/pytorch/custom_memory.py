@@ -29,8 +29,15 @@ def measure_stage_bytes(run: RunConfig, model: CustomModel) -> list[int]:
     @functools.cache
     def measure_stage(index: int) -> int:
         # A worker's function sample runs without autocast. Zeros are in every stage's domain.
-        variants: set[tuple[Precision, int]] = {("full", 1), (run.precision, 1), (run.precision, 0)}
-        peak_bytes = max(_measure_peak_bytes(run, model, index, *variant) for variant in variants)
+        # The run's precision is first, since a call can fill a cache that training reads.
+        variants: list[tuple[Precision, int]] = [
+            (run.precision, 1),
+            (run.precision, 0),
+            ("full", 1),
+        ]
+        peak_bytes = max(
+            _measure_peak_bytes(run, model, index, *v) for v in dict.fromkeys(variants)
+        )
         return int(_FRAGMENTATION_FACTOR * (peak_bytes + _measure_traced_bytes(run, model, index)))
 
     # A thread has at most one profiler, and a caller of the Python API may use its own.

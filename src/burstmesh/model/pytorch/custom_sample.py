@@ -43,8 +43,9 @@ def sample_stages(
 ) -> tuple[StageSample, ...]:
     """It takes one stage's memory, one forward pass, and two backward passes of distinct stages.
 
-    `needs_tolerances` triples the passes. With `uses_new_thread`, they run as on a worker's compute
-    thread: with the caller's context variables, and without its other thread-local state.
+    Mixed precision adds a forward pass, which fills the caches that `create_stages` has missed.
+    `needs_tolerances` triples the other passes. With `uses_new_thread`, all run as on a worker's
+    compute thread: with the caller's context variables, and without its other thread-local state.
     """
     model = CustomModel(run)
     model.create_stages()  # It fills a module's global caches as for a worker, under autocast.
@@ -63,6 +64,9 @@ def _sample_model(
     gradient_samples: dict[tuple[int, StageSample], list[StageSample]] = {}
     sample_result = partial(_sample_result, run, model, needs_tolerances, value_count)
     for index in range(len(model.modules)):
+        if run.precision == "mixed" and run.numerics_version >= 6:
+            # Training would read a global cache that the call in fp32 has filled.
+            _sample_result(run, model, False, value_count, index, "mixed", _project_output)
         # bf16 can round a small difference away, but a stage may need autocast.
         for precision in dict.fromkeys(("full", run.precision)):
             if (output_sample := sample_result(index, precision, _project_output)).values:
