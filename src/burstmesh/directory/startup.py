@@ -33,8 +33,8 @@ from burstmesh.memory import allocate_state_array
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.model.engines import get_layout
-from burstmesh.model.factory import get_factory_fields
-from burstmesh.model.factory_probe import check_factory_is_reproducible
+from burstmesh.model.factory import describe_factory_change, get_factory_fields
+from burstmesh.model.factory_probe import check_factory_is_reproducible, check_initial_weights
 from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
@@ -290,14 +290,15 @@ def _hash_initial_weights(
 
     Beside a snapshot the stored hash is used, unless `model.init_from` names another model.
     """
-    if not (found := find_data(path)):
-        check_factory_is_reproducible(run)
+    found = find_data(path)
     stored = found[1] if found and SnapshotFiles(found[0], run, layout).list_all_steps() else None
     # Creating weights takes seconds, and a factory's random numbers can depend on the CPU type.
     if found and (run.model.factory or not run.model.init_from) and find_log_fingerprint(path):
         stored = found[1]
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, path, stored)
+    # An identity without steps is replaced, so every start before step 1 is a first start.
+    expected_sample = [] if stored else check_factory_is_reproducible(run)
     try:
         weights, weights_hash = _create_confirmed_weights(run, layout)
     except InputError:
@@ -305,12 +306,15 @@ def _hash_initial_weights(
             return _use_stored_hash(run, layout, path, stored)
         if found and _fetches_first_state(path):
             return _use_stored_hash(run, layout, path, found[1])
-        if found and found[1].run.model.init_from:  # It may be refused only for new runs.
+        # An unchanged model may be refused only for new runs.
+        is_factory_changed = found and describe_factory_change(run, found[1].fields)
+        if found and found[1].run.model.init_from and not is_factory_changed:
             weights_hash = found[1].fields["initial_weights"]
             with contextlib.suppress(InputError):
                 state = create_initial_state(run, layout, weights_hash)
                 return weights_hash, partial(_set_initial_hash, state, weights_hash)
         raise
+    check_initial_weights(run, layout, weights, expected_sample)
     create_state = partial(TrainingState, run, layout, weights)
     return weights_hash, lambda: _set_initial_hash(create_state(), weights_hash)
 
@@ -345,7 +349,9 @@ def load_starting_state(
 ) -> TrainingState:
     """Return state 0, or zeros in its place if it is unavailable and no step can use it."""
     try:
-        return _set_initial_hash(load_initial_state(run, layout, path, weights_hash), weights_hash)
+        return _set_initial_hash(
+            _recover_initial_state(run, layout, path, weights_hash), weights_hash
+        )
     except InputError as error:
         if not (run.model.init_from and _fetches_first_state(path)):
             raise
@@ -353,6 +359,20 @@ def load_starting_state(
     (weights := allocate_state_array(layout.size)).fill(0)
     state = TrainingState(run, layout, weights)
     state.placeholder_reason = reason
+    return state
+
+
+def _recover_initial_state(
+    run: RunConfig, layout: Layout, path: Path, weights_hash: str
+) -> TrainingState:
+    """Up to numerics version 5, a run can have begun with its factory's second result."""
+    try:
+        return load_initial_state(run, layout, path, weights_hash)
+    except InputError:
+        if not run.model.factory or run.model.init_from or run.numerics_version >= 6:
+            raise
+    state = create_initial_state(run, layout, weights_hash)
+    write_initial_weights(path / DATA_DIRECTORY_NAME, state.weights)
     return state
 
 

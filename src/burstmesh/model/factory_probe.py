@@ -16,6 +16,9 @@ from burstmesh.errors import InputError
 from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.factory_import import has_declared_inputs, has_legacy_stages
 from burstmesh.model.isolation import isolate_process
+from burstmesh.model.layout import Layout
+from burstmesh.model.stage import Floats
+from burstmesh.model.weights_sample import WeightsSample, are_samples_close, sample_weights
 from burstmesh.parent_death import set_parent_death_signal
 
 _HASH_SEEDS = (0, 1)
@@ -38,7 +41,7 @@ class _Request(msgspec.Struct):
     is_first_start: bool = False
     """Whether `fields` and `logits` are needed. The logits take the memory of all parameters."""
     hashes_weights: bool = False
-    """Only in a new process, since a further call advances a factory's own generator."""
+    """Whether `weights_hash` and `weights_sample` are needed too."""
     parent_pid: int = msgspec.field(default_factory=os.getpid)
 
 
@@ -47,17 +50,25 @@ class _FactoryDescription(msgspec.Struct):
     fields: dict[str, str]
     logits: list[float]
     """These depend on the CPU type, so they cannot be among the fingerprint's `fields`."""
-    weights_hash: bytes = b""
+    weights_hash: str = ""
+    weights_sample: WeightsSample = []
 
 
-def check_factory_is_reproducible(run: RunConfig) -> None:
-    """Refuse a factory whose fingerprint or function depends on the process."""
+def check_factory_is_reproducible(run: RunConfig) -> WeightsSample:
+    """Refuse a factory whose fingerprint or function depends on the process.
+
+    Return the sample of a new process's initial weights, or [] if they are not compared.
+    """
     if not run.model.factory or has_legacy_stages(run):
-        return
+        return []
     hashes_weights = run.numerics_version >= 6 and not run.model.init_from
     request = _Request(run, is_first_start=True, hashes_weights=hashes_weights)
     results = [_probe_factory(request, seed) for seed in _HASH_SEEDS]  # Each holds the whole model.
-    expected = _describe_factory(_Request(run, is_first_start=True))
+    # A call with storage can change a factory's own state, so the first one must give the weights.
+    # Up to numerics version 5, runs began with the result of the call after this one.
+    expected = _describe_factory(_Request(run, is_first_start=not hashes_weights))
+    if hashes_weights:
+        expected.fields, expected.logits = get_factory_fields(run), results[0].logits
     for result in results:
         if keys := find_differing_keys(expected.fields, result.fields):
             raise InputError(
@@ -79,6 +90,19 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
             f"processes; {_REQUIREMENT}"
         )
     _checked_runs.add(run)
+    return results[0].weights_sample
+
+
+def check_initial_weights(
+    run: RunConfig, layout: Layout, weights: Floats, expected: WeightsSample
+) -> None:
+    """Compare this process's `weights` with the result of `check_factory_is_reproducible`."""
+    if expected and not are_samples_close(expected, sample_weights(layout, weights)):
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: the initial weights differ between "
+            f"processes; {_REQUIREMENT}. If the factory changes a module-level tensor or "
+            "generator, clone or create that in each call"
+        )
 
 
 def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None:
@@ -130,15 +154,20 @@ def _compare_functions(
 
 def _describe_factory(request: _Request) -> _FactoryDescription:
     from burstmesh.model.pytorch.custom_digest import hash_function
-    from burstmesh.model.pytorch.custom_weights import hash_factory_weights, sample_initial_logits
+    from burstmesh.model.pytorch.custom_weights import (
+        describe_initial_weights,
+        sample_initial_logits,
+    )
 
     run = request.run
     if not request.is_first_start:
         return _FactoryDescription(hash_function(run), {}, [])
-    fields, logits = get_factory_fields(run), sample_initial_logits(run)
-    function_digest = hash_function(run)
-    weights_hash = hash_factory_weights(run) if request.hashes_weights and logits else b""
-    return _FactoryDescription(function_digest, fields, logits, weights_hash)
+    fields = get_factory_fields(run)
+    if request.hashes_weights:
+        weights_hash, sample, logits = describe_initial_weights(run)
+    else:
+        weights_hash, sample, logits = "", [], sample_initial_logits(run)
+    return _FactoryDescription(hash_function(run), fields, logits, weights_hash, sample)
 
 
 def _probe_factory(

@@ -1,6 +1,7 @@
 """The initial weights of a custom model, and its export."""
 
 import logging
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,19 +17,18 @@ from burstmesh.errors import InputError
 from burstmesh.memory import allocate_state_array
 from burstmesh.model.factory_import import has_legacy_stages
 from burstmesh.model.layout import Layout
+from burstmesh.model.pytorch.custom import CustomModel
 from burstmesh.model.pytorch.custom_check import (
     check_custom_model,
     check_memory_overlap,
     sample_logits,
 )
-from burstmesh.model.pytorch.factory_modules import (
-    create_seeded_modules,
-    hash_tensors,
-    seed_generators,
-)
+from burstmesh.model.pytorch.factory_modules import seed_generators
 from burstmesh.model.pytorch.private_modules import create_private_modules
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
+from burstmesh.model.weights_sample import WeightsSample, sample_weights
+from burstmesh.training.state import hash_arrays
 
 logger = logging.getLogger(__name__)
 
@@ -82,10 +82,20 @@ def sample_initial_logits(run: RunConfig) -> list[float]:
         return []
 
 
-def hash_factory_weights(run: RunConfig) -> bytes:
-    parameters = create_seeded_modules(run).parameters()
-    # A clone omits the rest of a view's storage.
-    return b"".join(hash_tensors([parameter.detach().clone()]) for parameter in parameters)
+def describe_initial_weights(run: RunConfig) -> tuple[str, WeightsSample, list[float]]:
+    """Return the weights' hash and sample, and the `sample_logits`, of one call of the factory.
+
+    Each is empty after an error, which the check will report.
+    """
+    weights_hash, sample, logits = "", [], []
+    with suppress(Exception):
+        layout = CustomModel(run).layout
+        with create_private_modules(run) as modules:
+            weights = _extract_weights(run, layout, modules, is_strict=False)
+            weights_hash, sample = hash_arrays([weights]).hex(), sample_weights(layout, weights)
+            del weights
+            logits = sample_logits(run, modules)
+    return weights_hash, sample, logits
 
 
 def export_custom_model(

@@ -1,0 +1,128 @@
+"""A new run starts from the weights of its factory's first call with storage, or is refused."""
+
+import contextlib
+import importlib
+import sys
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+from burstmesh.config.loader import load_run_config
+from burstmesh.directory.startup import open_run
+from burstmesh.errors import InputError
+from burstmesh.model.engines import get_layout
+from burstmesh.model.initial_weights import create_initial_weights
+from burstmesh.model.pytorch.custom_weights import export_custom_model
+from burstmesh.model.reloads import detect_reloads
+from burstmesh.model.tensors import read_tensor
+from burstmesh.reference.trainer import run_reference
+from burstmesh.storage.initial_weights_file import FILE_NAME
+from burstmesh.storage.reader import StoredRun
+from tests.support.runs import write_run
+
+MODULE_NAME = "stateful_model"
+SOURCE = """import numpy as np
+import torch
+from torch import nn
+
+TABLE = torch.ones(1000, 8)
+
+def create_stages(model):
+    embedding = nn.Embedding.from_pretrained(TABLE, freeze=False)
+    {statement}
+    return [embedding, nn.Linear(8, model.vocab_size)]
+"""
+
+
+@pytest.fixture
+def write_model(tmp_path, monkeypatch):
+    """Return a function that writes the model's module, and discards the imported one."""
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    model = {"family": "custom", "factory": f"{MODULE_NAME}:create_stages"}
+    run_path = write_run(tmp_path, model=model)
+
+    def unload_module():
+        with detect_reloads():
+            pass
+        sys.modules.pop(MODULE_NAME, None)
+        with detect_reloads():
+            importlib.invalidate_caches()
+
+    def write_source(statement="pass"):
+        (tmp_path / f"{MODULE_NAME}.py").write_text(SOURCE.format(statement=statement))
+        unload_module()
+        return load_run_config(run_path)
+
+    yield write_source
+    unload_module()
+
+
+def open_embedding(run, path):
+    layout = get_layout(run)
+    return read_tensor(layout, open_run(run, layout, path).restored.state.weights, "0.weight")
+
+
+@pytest.mark.parametrize(("numerics_version", "expected_value"), [(6, 2), (5, 4)])
+def test_restart_without_steps_keeps_the_weights(
+    tmp_path, write_model, numerics_version, expected_value
+):
+    """Runs of earlier numerics versions began with the second result, which a joiner needs too."""
+    for _ in range(2):
+        run = replace(write_model("embedding.weight.data *= 2"), numerics_version=numerics_version)
+        assert np.unique(open_embedding(run, tmp_path / "peer")).tolist() == [expected_value]
+
+
+def test_stored_run_that_began_with_the_second_result_resumes(tmp_path, write_model):
+    statement, path = "embedding.weight.data *= 2", tmp_path / "reference"
+    run_reference(run := replace(write_model(statement), numerics_version=5), path, 1, 1)
+    (path / "data" / FILE_NAME).unlink()  # Earlier releases did not write it.
+    write_model(statement)
+    assert open_run(run, get_layout(run), path).restored.head.step == 1
+    assert (StoredRun(path).restore_state(0).state.weights == 4).sum() == 1000 * 8
+
+
+def test_rounding_error_of_each_call_is_accepted(tmp_path, write_model):
+    """Like a table that each call normalizes in place, also one without storage."""
+    run = write_model("TABLE.mul_(1 + 2**-23)")
+    for _ in range(5):
+        get_layout(run)
+    assert np.allclose(open_embedding(run, tmp_path / "peer"), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison has a tolerance")
+def test_rounding_error_of_one_process_does_not_change_the_weights(tmp_path, write_model):
+    run = write_model()
+    importlib.import_module(MODULE_NAME).TABLE[-1] += 2**-23
+    with contextlib.suppress(InputError):
+        assert (open_embedding(run, tmp_path / "peer") == 1).all()
+
+
+def test_row_that_differs_only_in_this_process_is_refused(tmp_path, write_model):
+    run = write_model()
+    with torch.no_grad():
+        importlib.import_module(MODULE_NAME).TABLE[-1] = 0  # No token selects this row.
+    with pytest.raises(InputError, match="the initial weights differ between processes"):
+        open_embedding(run, tmp_path / "peer")
+    assert not (tmp_path / "peer/data").exists()
+
+
+def test_model_that_is_edited_before_step_1_is_compared_between_processes(tmp_path, write_model):
+    open_embedding(write_model(), tmp_path / "peer")
+    run = write_model("embedding.weight.data += np.random.default_rng().random()")
+    with pytest.raises(InputError, match="differ between processes"):
+        open_embedding(run, tmp_path / "peer")
+
+
+def test_model_with_init_from_that_is_edited_before_step_1_is_checked(tmp_path, write_model):
+    layout = get_layout(run := write_model())
+    (export_path := tmp_path / "export").mkdir()
+    export_custom_model(run, layout, create_initial_weights(run, layout), export_path)
+    run = replace(run, model=replace(run.model, init_from=str(export_path)))
+    open_embedding(run, tmp_path / "peer")
+    write_model("embedding.weight.register_hook(torch.zeros_like)")
+    with pytest.raises(InputError, match=r"0\.weight"):
+        open_embedding(run, tmp_path / "peer")
