@@ -101,6 +101,19 @@ def test_rounding_error_of_one_process_does_not_change_the_weights(tmp_path, wri
         assert (open_embedding(run, tmp_path / "peer") == 1).all()
 
 
+def test_second_run_of_a_process_with_a_changed_table_is_refused(tmp_path, write_model):
+    open_embedding(run := write_model("embedding.weight.data *= 2"), tmp_path / "first")
+    with pytest.raises(InputError, match="the initial weights differ between processes"):
+        open_embedding(run, tmp_path / "second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the logits use no such row")
+def test_rare_row_does_not_depend_on_the_number_of_calls(tmp_path, write_model):
+    with contextlib.suppress(InputError):
+        expected = open_embedding(run := write_model("TABLE[-1] += 1"), tmp_path / "first")
+        assert np.array_equal(open_embedding(run, tmp_path / "second"), expected)
+
+
 def test_row_that_differs_only_in_this_process_is_refused(tmp_path, write_model):
     run = write_model()
     with torch.no_grad():

@@ -298,7 +298,7 @@ def _hash_initial_weights(
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, path, stored)
     # An identity without steps is replaced, so every start before step 1 is a first start.
-    expected_sample = [] if stored else check_factory_is_reproducible(run)
+    description = None if stored else check_factory_is_reproducible(run)
     try:
         weights, weights_hash = _create_confirmed_weights(run, layout)
     except InputError:
@@ -314,7 +314,7 @@ def _hash_initial_weights(
                 state = create_initial_state(run, layout, weights_hash)
                 return weights_hash, partial(_set_initial_hash, state, weights_hash)
         raise
-    check_initial_weights(run, layout, weights, expected_sample)
+    check_initial_weights(run, layout, weights, description)
     create_state = partial(TrainingState, run, layout, weights)
     return weights_hash, lambda: _set_initial_hash(create_state(), weights_hash)
 

@@ -54,13 +54,13 @@ class _FactoryDescription(msgspec.Struct):
     weights_sample: WeightsSample = []
 
 
-def check_factory_is_reproducible(run: RunConfig) -> WeightsSample:
+def check_factory_is_reproducible(run: RunConfig) -> _FactoryDescription | None:
     """Refuse a factory whose fingerprint or function depends on the process.
 
-    Return the sample of a new process's initial weights, or [] if they are not compared.
+    Return a new process's description, or None if `run` needs no comparison.
     """
     if not run.model.factory or has_legacy_stages(run):
-        return []
+        return None
     hashes_weights = run.numerics_version >= 6 and not run.model.init_from
     request = _Request(run, is_first_start=True, hashes_weights=hashes_weights)
     results = [_probe_factory(request, seed) for seed in _HASH_SEEDS]  # Each holds the whole model.
@@ -75,14 +75,12 @@ def check_factory_is_reproducible(run: RunConfig) -> WeightsSample:
                 f"model.factory = {run.model.factory!r}: {keys[0]} differs between "
                 "processes; create the layers in a fixed order, and not by iterating over a set"
             )
-        if len(result.logits) != len(expected.logits) or (
-            np.linalg.norm(np.subtract(result.logits, expected.logits))
-            > _LOGIT_TOLERANCE * np.linalg.norm(expected.logits)
-        ):
+        if not _are_logits_close(expected.logits, result.logits):
             raise InputError(
                 f"model.factory = {run.model.factory!r}: the logits differ between processes; "
                 f"{_REQUIREMENT}"
             )
+    for result in results:
         _compare_functions(run, expected, result, hint="")
     if results[0].weights_hash != results[1].weights_hash:
         raise InputError(
@@ -90,19 +88,34 @@ def check_factory_is_reproducible(run: RunConfig) -> WeightsSample:
             f"processes; {_REQUIREMENT}"
         )
     _checked_runs.add(run)
-    return results[0].weights_sample
+    return results[0]
 
 
 def check_initial_weights(
-    run: RunConfig, layout: Layout, weights: Floats, expected: WeightsSample
+    run: RunConfig, layout: Layout, weights: Floats, expected: _FactoryDescription | None
 ) -> None:
     """Compare this process's `weights` with the result of `check_factory_is_reproducible`."""
-    if expected and not are_samples_close(expected, sample_weights(layout, weights)):
+    if not (expected and expected.weights_sample):
+        return
+    if are_samples_close(expected.weights_sample, sample := sample_weights(layout, weights)):
+        return
+    from burstmesh.model.pytorch.custom_weights import describe_initial_weights
+
+    # A call without storage advances a NumPy generator too, and this process has made more calls.
+    # So if each call gives other weights, only their logits are comparable.
+    _, next_sample, logits = describe_initial_weights(run)
+    if are_samples_close(sample, next_sample) or not _are_logits_close(expected.logits, logits):
         raise InputError(
             f"model.factory = {run.model.factory!r}: the initial weights differ between "
             f"processes; {_REQUIREMENT}. If the factory changes a module-level tensor or "
             "generator, clone or create that in each call"
         )
+
+
+def _are_logits_close(expected: list[float], actual: list[float]) -> bool:
+    return len(actual) == len(expected) and not (
+        np.linalg.norm(np.subtract(actual, expected)) > _LOGIT_TOLERANCE * np.linalg.norm(expected)
+    )
 
 
 def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None:
