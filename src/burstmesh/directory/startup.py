@@ -22,7 +22,9 @@ from burstmesh.config.members import (
     load_members,
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
-from burstmesh.data.corpus import Corpus, open_corpus
+from burstmesh.data.checks import check_sources
+from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
+from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.lease import check_lease, hold_lease
@@ -139,6 +141,7 @@ def open_run(
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
+    _check_replaced_base(run, path, weights_hash)
     identity = RunIdentity(
         _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step, founders_id
     )
@@ -171,6 +174,15 @@ def open_run(
         return open_store()
     except (WriteError, ReadError) as error:
         raise InputError(str(error)) from None
+
+
+def _check_replaced_base(run: RunConfig, path: Path, weights_hash: str) -> None:
+    """An identity without steps is replaced, but the corpus was compared only with its base."""
+    found = find_data(path) if run.model.init_from else None
+    is_replaced = found and found[1].fields.get("initial_weights") != weights_hash
+    if is_replaced and not find_log_fingerprint(path):
+        dropped_splits = find_dropped_splits(run, run.last_step)  # Their files may be gone.
+        check_sources(run, [split for split in list_splits(run) if split not in dropped_splits])
 
 
 def _retry_miscomputation(open_store: Callable[[], OpenRun]) -> OpenRun:
