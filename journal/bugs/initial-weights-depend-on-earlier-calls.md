@@ -18,6 +18,7 @@
 - **Open.** A difference within the tolerance is accepted, such as that of a sum in a set's order. Members then refuse each other, but a lone one can differ from `reference`.
   The same holds for a few rows that every call changes, as in a second run of one Python program, if the compared logits use none of them.
 - **Cost.** Not timed. With an embedding of 160,000 x 1,024, the check and its new processes peaked at 4,609 MiB of anonymous memory, and at 4,611 MiB before (one run each, outside a peer).
+  A peer with such a model and its child processes peaked at 4,000 MiB, for an estimate of 4,300 MiB (one run).
   The peer's call for the logits is gone, and it projects the weights once. In each new process, a call for the layout replaces the second call with storage,
   and the flat weights take 4 bytes a parameter until the logits are computed.
 - **Tests.** tests/model/test_factory_state.py. `test_rounding_error_of_one_process_does_not_change_the_weights` and `test_rare_row_does_not_depend_on_the_number_of_calls` are expected to fail.

@@ -187,3 +187,16 @@ def test_threads_of_speed_measurement_keep_the_eager_backend_between_calls(run, 
     kernel_speed.measure_gflops(run, 2)
     assert set(backends) == {"eager"}
     assert torch._dynamo.eval_frame._stance.backend is None
+
+
+def create_stages_with_cached_module(_):
+    embedding = SHARED["cache"].setdefault("embedding", nn.Embedding(VOCAB_SIZE, WIDTH))
+    return [embedding, nn.Linear(WIDTH, VOCAB_SIZE)]
+
+
+def test_module_that_the_factory_caches_is_refused(monkeypatch):
+    monkeypatch.setitem(SHARED, "cache", {})
+    factory = f"{__name__}:create_stages_with_cached_module"
+    run = create_run("full", family="custom", factory=factory)
+    with pytest.raises(InputError, match=r"the parameter 0\.weight is on the meta device"):
+        create_initial_weights(run, get_layout(run))

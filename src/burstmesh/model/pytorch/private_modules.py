@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from burstmesh.config.run import RunConfig
+from burstmesh.errors import InputError
 from burstmesh.model.pytorch.factory_modules import create_seeded_modules, list_constants
 
 _ALIGNMENT_BYTES = 64
@@ -31,6 +32,11 @@ def create_private_modules(
     """
     old_ids = {id(item) for item in gc.get_objects() if issubclass(type(item), Tensor)}
     modules = create_seeded_modules(run)
+    if names := [name for name, parameter in modules.named_parameters() if parameter.is_meta]:
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: the parameter {names[0]} is on the meta "
+            "device; create every module in each call, without a cache, and on the CPU"
+        )
     if check_originals:
         check_originals(modules)
     written = [*modules.parameters(), *(modules.buffers() if run.model.init_from else ())]
