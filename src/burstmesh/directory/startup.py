@@ -22,7 +22,9 @@ from burstmesh.config.members import (
     load_members,
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
-from burstmesh.data.corpus import Corpus, open_corpus
+from burstmesh.data.checks import check_sources
+from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
+from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.lease import check_lease, hold_lease
@@ -33,8 +35,8 @@ from burstmesh.memory import allocate_state_array
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
 from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.model.engines import get_layout
-from burstmesh.model.factory import get_factory_fields
-from burstmesh.model.factory_probe import check_factory_is_reproducible
+from burstmesh.model.factory import describe_factory_change, get_factory_fields
+from burstmesh.model.factory_probe import check_factory_is_reproducible, check_initial_weights
 from burstmesh.model.huggingface.provenance import record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
@@ -139,6 +141,7 @@ def open_run(
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
+    _check_replaced_base(run, path, weights_hash)
     identity = RunIdentity(
         _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step, founders_id
     )
@@ -171,6 +174,15 @@ def open_run(
         return open_store()
     except (WriteError, ReadError) as error:
         raise InputError(str(error)) from None
+
+
+def _check_replaced_base(run: RunConfig, path: Path, weights_hash: str) -> None:
+    """An identity without steps is replaced, but the corpus was compared only with its base."""
+    found = find_data(path) if run.model.init_from else None
+    is_replaced = found and found[1].fields.get("initial_weights") != weights_hash
+    if is_replaced and not find_log_fingerprint(path):
+        dropped_splits = find_dropped_splits(run, run.last_step)  # Their files may be gone.
+        check_sources(run, [split for split in list_splits(run) if split not in dropped_splits])
 
 
 def _retry_miscomputation(open_store: Callable[[], OpenRun]) -> OpenRun:
@@ -290,14 +302,15 @@ def _hash_initial_weights(
 
     Beside a snapshot the stored hash is used, unless `model.init_from` names another model.
     """
-    if not (found := find_data(path)):
-        check_factory_is_reproducible(run)
+    found = find_data(path)
     stored = found[1] if found and SnapshotFiles(found[0], run, layout).list_all_steps() else None
     # Creating weights takes seconds, and a factory's random numbers can depend on the CPU type.
     if found and (run.model.factory or not run.model.init_from) and find_log_fingerprint(path):
         stored = found[1]
     if stored and stored.run.model.init_from == run.model.init_from:
         return _use_stored_hash(run, layout, path, stored)
+    # An identity without steps is replaced, so every start before step 1 is a first start.
+    description = None if stored else check_factory_is_reproducible(run)
     try:
         weights, weights_hash = _create_confirmed_weights(run, layout)
     except InputError:
@@ -305,12 +318,15 @@ def _hash_initial_weights(
             return _use_stored_hash(run, layout, path, stored)
         if found and _fetches_first_state(path):
             return _use_stored_hash(run, layout, path, found[1])
-        if found and found[1].run.model.init_from:  # It may be refused only for new runs.
+        # An unchanged model may be refused only for new runs.
+        is_factory_changed = found and describe_factory_change(run, found[1].fields)
+        if found and found[1].run.model.init_from and not is_factory_changed:
             weights_hash = found[1].fields["initial_weights"]
             with contextlib.suppress(InputError):
                 state = create_initial_state(run, layout, weights_hash)
                 return weights_hash, partial(_set_initial_hash, state, weights_hash)
         raise
+    check_initial_weights(run, layout, weights, description)
     create_state = partial(TrainingState, run, layout, weights)
     return weights_hash, lambda: _set_initial_hash(create_state(), weights_hash)
 
@@ -345,7 +361,9 @@ def load_starting_state(
 ) -> TrainingState:
     """Return state 0, or zeros in its place if it is unavailable and no step can use it."""
     try:
-        return _set_initial_hash(load_initial_state(run, layout, path, weights_hash), weights_hash)
+        return _set_initial_hash(
+            _recover_initial_state(run, layout, path, weights_hash), weights_hash
+        )
     except InputError as error:
         if not (run.model.init_from and _fetches_first_state(path)):
             raise
@@ -353,6 +371,20 @@ def load_starting_state(
     (weights := allocate_state_array(layout.size)).fill(0)
     state = TrainingState(run, layout, weights)
     state.placeholder_reason = reason
+    return state
+
+
+def _recover_initial_state(
+    run: RunConfig, layout: Layout, path: Path, weights_hash: str
+) -> TrainingState:
+    """Up to numerics version 5, a run can have begun with its factory's second result."""
+    try:
+        return load_initial_state(run, layout, path, weights_hash)
+    except InputError:
+        if not run.model.factory or run.model.init_from or run.numerics_version >= 6:
+            raise
+    state = create_initial_state(run, layout, weights_hash)
+    write_initial_weights(path / DATA_DIRECTORY_NAME, state.weights)
     return state
 
 

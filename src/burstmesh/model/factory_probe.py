@@ -16,13 +16,16 @@ from burstmesh.errors import InputError
 from burstmesh.model.factory import get_factory_fields
 from burstmesh.model.factory_import import has_declared_inputs, has_legacy_stages
 from burstmesh.model.isolation import isolate_process
+from burstmesh.model.layout import Layout
+from burstmesh.model.stage import Floats
+from burstmesh.model.weights_sample import WeightsSample, are_samples_close, sample_weights
 from burstmesh.parent_death import set_parent_death_signal
 
 _HASH_SEEDS = (0, 1)
 _LOGIT_TOLERANCE = 1e-4
 _REQUIREMENT = (
-    "the model must not depend on the order of a set, on hash(), on an unseeded generator "
-    "or on a variable that model.environment omits"
+    "the model must not depend on the order of a set, on hash(), on an unseeded generator, "
+    "on uninitialized memory (torch.empty) or on a variable that model.environment omits"
 )
 _SEED_HINT = (
     ". To continue this run, set PYTHONHASHSEED=0, which defines its function; if a module was "
@@ -38,7 +41,7 @@ class _Request(msgspec.Struct):
     is_first_start: bool = False
     """Whether `fields` and `logits` are needed. The logits take the memory of all parameters."""
     hashes_weights: bool = False
-    """Only in a new process, since a further call advances a factory's own generator."""
+    """Whether `weights_hash` and `weights_sample` are needed too."""
     parent_pid: int = msgspec.field(default_factory=os.getpid)
 
 
@@ -47,31 +50,37 @@ class _FactoryDescription(msgspec.Struct):
     fields: dict[str, str]
     logits: list[float]
     """These depend on the CPU type, so they cannot be among the fingerprint's `fields`."""
-    weights_hash: bytes = b""
+    weights_hash: str = ""
+    weights_sample: WeightsSample = []
 
 
-def check_factory_is_reproducible(run: RunConfig) -> None:
-    """Refuse a factory whose fingerprint or function depends on the process."""
+def check_factory_is_reproducible(run: RunConfig) -> _FactoryDescription | None:
+    """Refuse a factory whose fingerprint or function depends on the process.
+
+    Return a new process's description, or None if `run` needs no comparison.
+    """
     if not run.model.factory or has_legacy_stages(run):
-        return
+        return None
     hashes_weights = run.numerics_version >= 6 and not run.model.init_from
     request = _Request(run, is_first_start=True, hashes_weights=hashes_weights)
     results = [_probe_factory(request, seed) for seed in _HASH_SEEDS]  # Each holds the whole model.
-    expected = _describe_factory(_Request(run, is_first_start=True))
+    # A call with storage can change a factory's own state, so the first one must give the weights.
+    # Up to numerics version 5, runs began with the result of the call after this one.
+    expected = _describe_factory(_Request(run, is_first_start=not hashes_weights))
+    if hashes_weights:
+        expected.fields, expected.logits = get_factory_fields(run), results[0].logits
     for result in results:
         if keys := find_differing_keys(expected.fields, result.fields):
             raise InputError(
                 f"model.factory = {run.model.factory!r}: {keys[0]} differs between "
                 "processes; create the layers in a fixed order, and not by iterating over a set"
             )
-        if len(result.logits) != len(expected.logits) or (
-            np.linalg.norm(np.subtract(result.logits, expected.logits))
-            > _LOGIT_TOLERANCE * np.linalg.norm(expected.logits)
-        ):
+        if not _are_logits_close(expected.logits, result.logits):
             raise InputError(
                 f"model.factory = {run.model.factory!r}: the logits differ between processes; "
                 f"{_REQUIREMENT}"
             )
+    for result in results:
         _compare_functions(run, expected, result, hint="")
     if results[0].weights_hash != results[1].weights_hash:
         raise InputError(
@@ -79,6 +88,34 @@ def check_factory_is_reproducible(run: RunConfig) -> None:
             f"processes; {_REQUIREMENT}"
         )
     _checked_runs.add(run)
+    return results[0]
+
+
+def check_initial_weights(
+    run: RunConfig, layout: Layout, weights: Floats, expected: _FactoryDescription | None
+) -> None:
+    """Compare this process's `weights` with the result of `check_factory_is_reproducible`."""
+    if not (expected and expected.weights_sample):
+        return
+    if are_samples_close(expected.weights_sample, sample := sample_weights(layout, weights)):
+        return
+    from burstmesh.model.pytorch.custom_weights import describe_initial_weights
+
+    # A call without storage advances a NumPy generator too, and this process has made more calls.
+    # So if each call gives other weights, only their logits are comparable.
+    _, next_sample, logits = describe_initial_weights(run)
+    if are_samples_close(sample, next_sample) or not _are_logits_close(expected.logits, logits):
+        raise InputError(
+            f"model.factory = {run.model.factory!r}: the initial weights differ between "
+            f"processes; {_REQUIREMENT}. If the factory changes a module-level tensor or "
+            "generator, clone or create that in each call"
+        )
+
+
+def _are_logits_close(expected: list[float], actual: list[float]) -> bool:
+    return len(actual) == len(expected) and not (
+        np.linalg.norm(np.subtract(actual, expected)) > _LOGIT_TOLERANCE * np.linalg.norm(expected)
+    )
 
 
 def check_factory_function(run: RunConfig, probe_module: str = __name__) -> None:
@@ -130,15 +167,20 @@ def _compare_functions(
 
 def _describe_factory(request: _Request) -> _FactoryDescription:
     from burstmesh.model.pytorch.custom_digest import hash_function
-    from burstmesh.model.pytorch.custom_weights import hash_factory_weights, sample_initial_logits
+    from burstmesh.model.pytorch.custom_weights import (
+        describe_initial_weights,
+        sample_initial_logits,
+    )
 
     run = request.run
     if not request.is_first_start:
         return _FactoryDescription(hash_function(run), {}, [])
-    fields, logits = get_factory_fields(run), sample_initial_logits(run)
-    function_digest = hash_function(run)
-    weights_hash = hash_factory_weights(run) if request.hashes_weights and logits else b""
-    return _FactoryDescription(function_digest, fields, logits, weights_hash)
+    fields = get_factory_fields(run)
+    if request.hashes_weights:
+        weights_hash, sample, logits = describe_initial_weights(run)
+    else:
+        weights_hash, sample, logits = "", [], sample_initial_logits(run)
+    return _FactoryDescription(hash_function(run), fields, logits, weights_hash, sample)
 
 
 def _probe_factory(
