@@ -101,6 +101,19 @@ def test_a_failed_verifier_is_replaced(fault):
     assert simulated.pool.get_status().counters["verifier_launch"] == 2
 
 
+@pytest.mark.parametrize("audit_fraction", [0.5, 1])
+def test_a_paused_verifier_is_replaced_although_workers_finish_its_audits(audit_fraction):
+    simulated = PilotPool(4, [1, 1], get_bits=lambda _: 12, audit_fraction=audit_fraction)
+    simulated.add_local_workers(1)
+    for _ in range(4):
+        simulated.run_step()
+    (verifier,) = simulated.verifiers
+    verifier.process.pause()
+    for _ in range(6):
+        simulated.run_step()
+    assert simulated.pool.get_status().counters["verifier_launch"] == 2
+
+
 def test_the_status_names_a_verifier_that_cannot_start():
     simulated = PilotPool(1, [1], audit_fraction=1)
     simulated.launcher.verifier_launcher.refuses_launches = True

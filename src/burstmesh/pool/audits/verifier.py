@@ -65,6 +65,8 @@ class Verifier:
         self._on_peer_fault = on_peer_fault
         self._job: _Job | None = None
         self._is_urgent = False
+        self._is_report_due = False
+        """Whether no report has arrived since the start of an audit."""
         self._core_count, self._cpu_type = 1, ""
         self._sent: messages.DesiredState | None = None
         """None until the process is ready."""
@@ -82,7 +84,9 @@ class Verifier:
         """Repeat `audit` instead of the current one. Only an urgent one gets several threads."""
         if audit is not self.audit:
             self._job = _Job(audit, self._context.create_id()) if audit else None
-            self._advanced_at = self._context.get_time()
+            if not self._is_report_due:  # Otherwise new audits would keep a paused process.
+                self._advanced_at = self._context.get_time()
+            self._is_report_due |= audit is not None
         self._is_urgent = is_urgent
         self._update_process()
 
@@ -151,6 +155,8 @@ class Verifier:
 
     def _handle_report(self, report: messages.Report) -> None:
         context, job = self._context, self._job
+        if self._is_report_due:
+            self._is_report_due, self._advanced_at = False, context.get_time()
         if self._sent is None:
             self._cpu_type = report.cpu_type
             fields = (context.step_id, _REPORT_INTERVAL_S, messages.WeightSpec(), (), ())
