@@ -4,12 +4,21 @@ import shutil
 
 import pytest
 
-from burstmesh.directory.amendments import load_amended_run
+from burstmesh.config.members import format_members, load_members
+from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
+from burstmesh.directory.approval_files import (
+    LEDGER_FILE_NAME,
+    OWN_APPROVALS_FILE_NAME,
+    load_amendment_approval,
+)
 from burstmesh.errors import InputError
+from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.fork_tag import IDENTITY_NAMES
 from burstmesh.storage.log_entries import scan_entries
-from tests.peer.test_approvals import create_mesh
+from burstmesh.storage.reader import read_steps
+from burstmesh.storage.votes import VOTE_FILE_NAMES
+from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
@@ -47,3 +56,62 @@ def test_commands_report_a_lone_members_log_that_ends_before_its_snapshot(tmp_pa
     with run_peers(peers, until_step=16):
         pass
     load_amended_run(peer.directory)
+
+
+def create_corrupt_parent(tmp_path, is_amended=True):
+    """Return a member's directory. Its last record, of step 4, is corrupt."""
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    with run_peers(peers, until_step=3):
+        pass
+    for peer in peers if is_amended else ():
+        approve_rate(peer, 4)
+    with run_peers(peers, until_step=4):
+        pass
+    directory = peers[0].directory
+    assert len(read_committed_amendments(directory).amendments) == is_amended
+    content = bytearray((path := directory / "data/log").read_bytes())
+    content[-40] ^= 1
+    path.write_bytes(content)
+    assert read_committed_amendments(directory) == (3, ())
+    members = [m for m in load_members(directory / "members.toml") if m.name == peers[0].name]
+    (tmp_path / "members.toml").write_text(format_members(members))
+    return directory
+
+
+def fork_parent(directory, target):
+    options = "--step", 3, "--dir", target, "--members", target.with_name("members.toml")
+    return run_cli("fork", directory, *options).stderr
+
+
+def remove_votes(directory):
+    for name in VOTE_FILE_NAMES:
+        (directory / "data" / name).unlink()
+
+
+def test_fork_takes_the_amendment_of_a_corrupt_record_from_the_vote(tmp_path):
+    directory = create_corrupt_parent(tmp_path)
+    expected_step = read_steps(tmp_path / "mesh/peer-1")[-1]
+    output = fork_parent(directory, fork := tmp_path / "fork")
+    assert len(load_amendment_approval(fork).amendments) == 1
+    assert "corrupt after step 3" in output
+    with run_peers([LocalPeer(fork, [], ["--workers", "1"])], until_step=4):
+        assert read_steps(fork)[-1].checksum == expected_step.checksum
+
+
+@pytest.mark.parametrize("has_corrupt_approvals", [False, True])
+def test_fork_approves_no_list_if_a_lost_step_may_have_changed_it(tmp_path, has_corrupt_approvals):
+    remove_votes(directory := create_corrupt_parent(tmp_path))
+    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if has_corrupt_approvals else ():
+        (directory / name).write_text("corrupt")
+    output = fork_parent(directory, fork := tmp_path / "fork")
+    assert load_amendment_approval(fork) is None
+    assert "`burstmesh amend`" in output
+    approve_rate(peer := LocalPeer(fork, [], ["--workers", "1"]), 4)
+    with run_peers([peer], until_step=4):
+        assert read_steps(fork)[-1].checksum == read_steps(tmp_path / "mesh/peer-1")[-1].checksum
+
+
+def test_fork_of_a_corrupt_log_without_approvals_needs_no_further_command(tmp_path):
+    remove_votes(directory := create_corrupt_parent(tmp_path, is_amended=False))
+    assert "corrupt after step 3" in fork_parent(directory, fork := tmp_path / "fork")
+    assert load_amendment_approval(fork).amendments == ()

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import logging
 import os
 import shlex
 import shutil
@@ -17,6 +18,7 @@ from burstmesh.config.amendments import (
     find_dropped_streams,
     find_past_change,
     format_amendments,
+    is_equivalent,
     relocate_streams,
     select_effective,
 )
@@ -51,13 +53,18 @@ from burstmesh.config.peer import (
     list_mesh_peers,
     load_peer_config,
 )
+from burstmesh.config.run import Amendments
 from burstmesh.directory.amendments import (
     read_amendment_history,
     read_ending_list,
-    read_reported_amendments,
     read_shared_locations,
 )
-from burstmesh.directory.approval_files import load_ledger, save_approval, save_ledger
+from burstmesh.directory.approval_files import (
+    load_all_approvals,
+    load_ledger,
+    save_approval,
+    save_ledger,
+)
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.host_evidence import copy_latest_evidence
 from burstmesh.directory.members import read_membership
@@ -82,12 +89,14 @@ from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_for
 from burstmesh.storage.identity import claim_directory, read_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
-from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun
+from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, find_lost_log_end
 from burstmesh.storage.snapshots import CorruptSnapshotError
 from burstmesh.storage.votes import read_stored_vote_state
 from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
 
 _COPIED_FILE_NAMES = ("manifest.bin", PROVENANCE_FILE_NAME)
+
+logger = logging.getLogger(__name__)
 
 
 class _ForkMembers(NamedTuple):
@@ -464,8 +473,7 @@ def _write_peer_files(
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_shared_locations(source)
-    ending_list = read_ending_list(stored.path, read_amendment_history(stored.path))
-    approved = read_reported_amendments(log) if ending_list is None else ending_list
+    approved, is_uncertain = _select_amendments(stored)
     amendments = relocate_streams(approved, locations)
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
@@ -492,6 +500,8 @@ def _write_peer_files(
     copies = load_ledger(source).hosts
     keys = [key for key in copies if any(is_approver_id(key, m.name) for m in members.pinned)]
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
+    if is_uncertain:
+        return
     if not record and members.fork_point.founding_step == members.fork_point.step:
         return  # Such labs can be the fork's majority, and their list may lack an amendment.
     base = record or log.head
@@ -499,6 +509,39 @@ def _write_peer_files(
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
     sequence = log.last_reported_step + 1
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
+
+
+def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
+    """Return the parent's list, and whether a lost record may have committed an approved change."""
+    history = read_amendment_history(stored.path)
+    ending_list = read_ending_list(stored.path, history)
+    step, amendments = history.step, history.amendments if ending_list is None else ending_list
+    if not (defect := find_lost_log_end(stored.path)):
+        return amendments, False
+    origin = f"step {step}"
+    if (accepted := read_stored_vote_state(stored.view).accepted) and accepted[1].step > step:
+        step, amendments = accepted[1].step, accepted[1].amendments
+        origin = f"this lab's vote for step {step}"
+    is_uncertain = True
+    with contextlib.suppress(InputError):  # The approvals may be corrupt too.
+        # A withdrawn approval counts, since its withdrawal may have been too late.
+        is_uncertain = any(
+            (approval.base_step is None or approval.base_step >= max(history.changes))
+            and not is_equivalent(approval.amendments, amendments)
+            and not find_past_change(amendments, approval.amendments, step)
+            for approval in load_all_approvals(stored.path).amendments.values()
+        )
+    consequence = "this lab knows no approval of a later list"
+    if is_uncertain:
+        consequence = (
+            "a lost step may have committed another list that a lab has approved, so this lab "
+            "approves none, and the fork's first step waits. Compare the fork's run.toml with the "
+            "parent's and the other labs', and then run `burstmesh amend` on the fork"
+        )
+    logger.warning(
+        "%s: %s. The fork has the amendments of %s; %s", stored.path, defect, origin, consequence
+    )
+    return amendments, is_uncertain
 
 
 def _select_listen_address(source: Path, config: PeerConfig, address: str) -> str:
