@@ -205,6 +205,20 @@ def test_disk_use_is_that_of_a_trained_peer(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "optimizer", [{}, {"name": "muon", "gradient_delay": 1}], ids=["adamw", "muon"]
+)
+def test_disk_use_covers_the_first_clipped_gradients(tmp_path, optimizer):
+    run = create_run(tmp_path, steps=15, model={"width": 256}, optimizer=optimizer)
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        mesh.wait_for_step()
+    directory = mesh.peers[0].directory
+    disk = json.loads(run_cli("plan", directory, "--json", "--gflops=1").stdout)["disk"]
+    sizes = [path.stat().st_size for path in directory.glob("data/gradient-*")]
+    assert len(sizes) == 15
+    assert sum(sizes) <= disk["gradients_bytes"] < 1.3 * sum(sizes)
+
+
+@pytest.mark.parametrize(
     ("names", "interval_steps", "expected_count"),
     [
         ([], 10, 10),

@@ -1,5 +1,6 @@
 """The disk space that a peer's directory needs by the last step."""
 
+import math
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,14 @@ LOG_BYTES_PER_STEP = 220
 METRICS_BYTES_PER_STEP = 1000
 """A line of metrics.jsonl and a TensorBoard event, without the entries of the labs."""
 METRICS_BYTES_PER_LAB = 290
+FIRST_STEP_EXTRA_GRADIENTS = 2
+"""The quanta of step 1 follow no second moment, so its gradient is about 3 times as large."""
+MUON_CLIPPED_SIZE_RATIO = 1.1
+ADAMW_CLIPPED_SIZE_RATIOS = (1.15, 1.7)
+"""AdamW's quantum ignores clipping, so a clipped gradient's width grows with its norm."""
+_SMALL_PARAMETER_COUNT = 150_000
+_RATIO_PER_DOUBLING = 0.05
+"""Of the parameter count. It is fitted in journal/bugs/run-stalls-on-planned-disk.md."""
 
 
 class DiskUse(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,7 +51,10 @@ def predict_disk_use(
     peer_count: int,
     data_path: Path | None = None,
 ) -> DiskUse:
-    """Return the peak of each part. A lagging peer that delays pruning is not included."""
+    """Return the peak of each part. A lagging peer that delays pruning is not included.
+
+    `gradient_bytes` is the size of an unclipped gradient.
+    """
     interval_steps = storage.snapshot_interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS
     has_versions = any(settings.optimizer.gradient_delay for settings in run.list_settings())
     state_bytes = sum(list_chunk_bytes(run, layout, has_versions))
@@ -50,13 +62,27 @@ def predict_disk_use(
     snapshot_count = min(written_count, SNAPSHOT_COUNT)
     permanent_count = _count_permanent_steps(storage.keep_interval_steps, step_count, data_path)
     step_bytes = LOG_BYTES_PER_STEP + METRICS_BYTES_PER_STEP + peer_count * METRICS_BYTES_PER_LAB
+    open_count = 1 + has_versions
+    gradient_count = min(step_count, SNAPSHOT_COUNT * interval_steps + open_count)
+    gradient_count += FIRST_STEP_EXTRA_GRADIENTS
     return DiskUse(
         snapshots_bytes=snapshot_count * state_bytes,
-        gradients_bytes=min(step_count, SNAPSHOT_COUNT * interval_steps) * gradient_bytes,
+        gradients_bytes=round(
+            gradient_count * gradient_bytes * _estimate_clipped_ratio(run, layout)
+        ),
         checkpoints_bytes=min(written_count - snapshot_count, MAX_CHECKPOINT_COUNT) * state_bytes,
         permanent_bytes=permanent_count * state_bytes,
         logs_bytes=step_count * step_bytes,
     )
+
+
+def _estimate_clipped_ratio(run: RunConfig, layout: Layout) -> float:
+    """Return the size of a clipped gradient, relative to that of an unclipped one."""
+    if run.optimizer.name == "muon":
+        return MUON_CLIPPED_SIZE_RATIO
+    min_ratio, max_ratio = ADAMW_CLIPPED_SIZE_RATIOS
+    doubling_count = math.log2(max(1, layout.size / _SMALL_PARAMETER_COUNT))
+    return min(min_ratio + _RATIO_PER_DOUBLING * doubling_count, max_ratio)
 
 
 def _count_permanent_steps(
