@@ -20,9 +20,11 @@ from burstmesh.net.revocation_file import (
     build_revocations,
     merge_revocations,
 )
+from burstmesh.peer.directory_owner import call_for_users
 from burstmesh.peer.vote_digest import (
     create_digest_directory,
     find_digest_directory,
+    get_user_directory,
     get_vote_digest_path,
 )
 from burstmesh.training.record import hash_bytes
@@ -37,23 +39,33 @@ class RevocationCopies:
         self.ledger_key = f"{get_approver_id(load_own_member(directory))}/revocations"
         # Another member, or another fork, may have had this path.
         owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}".encode()).hex()[:32]
-        self._path = get_vote_digest_path(directory) / f"revocations-{owner_id}.json"
-        self._merged_path = self._path.with_suffix(".merged")
+        self._file_name, self._real_directory = f"revocations-{owner_id}.json", directory.resolve()
+        self._digest_name = get_vote_digest_path(directory).name
+
+    @property
+    def _path(self) -> Path:
+        """It depends on the effective user id."""
+        return get_user_directory() / self._digest_name / self._file_name
+
+    @property
+    def _merged_path(self) -> Path:
+        return self._path.with_suffix(".merged")
 
     @property
     def is_merged(self) -> bool:
         """Whether the local copy has included that of the members since the last reboot."""
         return bool(self._read_file(self._merged_path) and self._read_file(self._path))
 
-    def list_copies(self, approvals: ApprovalSet) -> list[bytes]:
+    def list_copies(self, approvals: ApprovalSet, owner_id: int | None = None) -> list[bytes]:
         copy = approvals.hosts.get(self.ledger_key)
-        return [self._read_file(self._path), copy.content if copy else b""]
+        local_copies = call_for_users(lambda: self._read_file(self._path), owner_id)
+        return [*local_copies, copy.content if copy else b""]
 
     def save_copy(self, content: bytes, is_merged: bool = False) -> None:
         """Like the vote digest, the local copy may be missing, so a failure is no error."""
         try:
             if content != self._read_file(self._path):
-                create_digest_directory(self._path.parent, self.directory.resolve())
+                create_digest_directory(self._path.parent, self._real_directory)
                 replace_file(self._path, content)
             if is_merged and not self.is_merged:
                 replace_file(self._merged_path, b"1")
@@ -63,7 +75,7 @@ class RevocationCopies:
 
     def _read_file(self, path: Path) -> bytes:
         with contextlib.suppress(OSError):
-            if find_digest_directory(self.directory):
+            if find_digest_directory(self._real_directory):
                 return path.read_bytes()
         return b""
 

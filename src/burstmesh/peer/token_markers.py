@@ -10,6 +10,7 @@ import contextlib
 import hashlib
 import os
 import stat
+from functools import partial
 from pathlib import Path
 
 from burstmesh.config.approvals import MemberApproval
@@ -19,6 +20,7 @@ from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.invitations import Invitation
 from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.net.identity import get_certificate_digest
+from burstmesh.peer.directory_owner import call_for_users
 from burstmesh.peer.vote_digest import create_private_directory, get_user_directory
 
 _DIRECTORY_NAME = "tokens"
@@ -37,9 +39,16 @@ def remove_marker(invitation: Invitation, keeps_current: bool = False) -> None:
     _remove_token_markers(path.stem, path if keeps_current else None)
 
 
-def replace_marker(peer_directory: Path, name: str, invitation: Invitation | None) -> None:
+def replace_marker(
+    peer_directory: Path, name: str, invitation: Invitation | None, owner_id: int | None = None
+) -> None:
     """Remove those of the latest token for `name`, which a restored directory may not know."""
-    link = get_user_directory() / _DIRECTORY_NAME / _get_link_name(peer_directory, name)
+    link_name = _get_link_name(peer_directory, name)
+    call_for_users(partial(_replace_token_link, link_name, invitation), owner_id)
+
+
+def _replace_token_link(link_name: str, invitation: Invitation | None) -> None:
+    link = get_user_directory() / _DIRECTORY_NAME / link_name
     with report_errors(str(link)):
         if get_directory_inode() and link.is_symlink():
             _remove_token_markers(os.readlink(link))
@@ -49,9 +58,16 @@ def replace_marker(peer_directory: Path, name: str, invitation: Invitation | Non
             link.symlink_to(_get_marker_path(invitation).stem)
 
 
-def mark_latest_approval(peer_directory: Path, approval: MemberApproval) -> None:
+def mark_latest_approval(
+    peer_directory: Path, approval: MemberApproval, owner_id: int | None = None
+) -> None:
+    link_name = _get_link_name(peer_directory, "")
+    call_for_users(partial(_replace_approval_link, link_name, approval), owner_id)
+
+
+def _replace_approval_link(link_name: str, approval: MemberApproval) -> None:
     """A missing link proves nothing, so a failure to create it is no error."""
-    link = _get_approval_link(peer_directory)
+    link = _get_approval_link(link_name)
     with contextlib.suppress(OSError):
         create_private_directory(get_user_directory())
         link.parent.mkdir(exist_ok=True)
@@ -62,8 +78,9 @@ def mark_latest_approval(peer_directory: Path, approval: MemberApproval) -> None
 def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
     """Return False if the lab may have decided again after a backup of `approval`."""
     with contextlib.suppress(OSError):
-        if get_user_directory().lstat().st_uid == os.getuid():
-            return os.readlink(_get_approval_link(peer_directory)) == str(approval.sequence)
+        if get_user_directory().lstat().st_uid == os.geteuid():
+            link = _get_approval_link(_get_link_name(peer_directory, ""))
+            return os.readlink(link) == str(approval.sequence)
     return False
 
 
@@ -96,8 +113,8 @@ def _open_upgrade_link(peer_directory: Path) -> Path:
     return directory / _get_link_name(peer_directory, "upgrade")
 
 
-def _get_approval_link(peer_directory: Path) -> Path:
-    return get_user_directory() / "approvals" / _get_link_name(peer_directory, "")
+def _get_approval_link(link_name: str) -> Path:
+    return get_user_directory() / "approvals" / link_name
 
 
 def _get_link_name(peer_directory: Path, name: str) -> str:
@@ -128,7 +145,7 @@ def is_unused(invitation: Invitation) -> bool:
 def get_directory_inode() -> int | None:
     """Return None if the markers' directory is missing, or another user can have written it."""
     with contextlib.suppress(OSError):
-        if get_user_directory().lstat().st_uid == os.getuid():
+        if get_user_directory().lstat().st_uid == os.geteuid():
             return (get_user_directory() / _DIRECTORY_NAME).stat().st_ino
     return None
 

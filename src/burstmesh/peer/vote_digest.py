@@ -35,12 +35,12 @@ logger = logging.getLogger(__name__)
 
 
 def get_user_directory(user_id: int | None = None) -> Path:
-    return Path(f"/dev/shm/burstmesh-{os.getuid() if user_id is None else user_id}")
+    return Path(f"/dev/shm/burstmesh-{os.geteuid() if user_id is None else user_id}")
 
 
 def create_private_directory(path: Path) -> None:
     path.mkdir(mode=0o700, exist_ok=True)
-    if path.lstat().st_uid != os.getuid():
+    if path.lstat().st_uid != os.geteuid():
         raise PermissionError(f"{path} belongs to another user")
 
 
@@ -53,7 +53,7 @@ def find_digest_directory(peer_directory: Path) -> Path | None:
     """Return that of `peer_directory`, if it exists and no other user can have written it."""
     path = get_vote_digest_path(peer_directory)
     with contextlib.suppress(OSError):
-        if path.parent.lstat().st_uid == os.getuid() and path.is_dir():
+        if path.parent.lstat().st_uid == os.geteuid() and path.is_dir():
             return path
     return None
 
@@ -177,7 +177,7 @@ class MemberDigests:
 
     def _list_paths(self) -> list[Path]:
         with contextlib.suppress(OSError):
-            if self._path.parent.lstat().st_uid == os.getuid():
+            if self._path.parent.lstat().st_uid == os.geteuid():
                 return sorted(filter(self._is_members_path, self._path.parent.iterdir()))
         return []
 

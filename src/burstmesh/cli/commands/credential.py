@@ -41,6 +41,7 @@ def manage_credentials(
     from burstmesh.net.identity import issue_worker_token, load_member_credential
     from burstmesh.peer.control.client import submit_request
     from burstmesh.peer.control.requests import RevokeCredentials
+    from burstmesh.peer.directory_owner import find_other_owner
     from burstmesh.peer.revocation_copies import RevocationCopies
 
     if not (output or revoke or revoke_all):
@@ -58,7 +59,8 @@ def manage_credentials(
         submit_request(peer_directory, RevokeCredentials(None))
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
-        copies = RevocationCopies(peer_directory).list_copies(load_ledger(peer_directory))
+        ledger, owner_id = load_ledger(peer_directory), find_other_owner(peer_directory)
+        copies = RevocationCopies(peer_directory).list_copies(ledger, owner_id)
         generation = revocation_file.load_revocations(peer_directory, copies=copies).generation
         fork_id = load_fork_id(peer_directory / FOUNDERS_FILE_NAME)
         lifetime_s = lifetime_hours * 3600

@@ -26,6 +26,7 @@ from burstmesh.peer.control.requests import (
     encode_line,
 )
 from burstmesh.peer.control.store import DecisionStore
+from burstmesh.peer.directory_owner import find_other_owner
 
 REQUEST_TIMEOUT_S = 300.0
 """A starting peer takes no request until it has restored its state."""
@@ -46,7 +47,7 @@ def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
             return _send_request(peer_directory, line)
         try:
             with lock_directory(peer_directory):
-                request.apply_to(DecisionStore(peer_directory))
+                request.apply_to(DecisionStore(peer_directory, find_other_owner(peer_directory)))
             sync_path(peer_directory)  # A lease that outlasted a power loss would delay the start.
             return Reply()
         except DirectoryInUseError as error:

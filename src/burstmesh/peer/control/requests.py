@@ -5,6 +5,7 @@ turn, the client sends one request, and the peer sends a second Reply once the e
 """
 
 import time
+from functools import partial
 from pathlib import Path
 from typing import TypeAlias
 
@@ -37,6 +38,7 @@ from burstmesh.net import revocation_file
 from burstmesh.net.credential import Credential
 from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.peer.control.store import DecisionStore
+from burstmesh.peer.directory_owner import call_for_users
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.peer.token_markers import (
     create_marker,
@@ -90,7 +92,7 @@ class SaveApproval(Request, frozen=True):
 
 def _save_decision(store: DecisionStore, decision: ApprovalSet) -> None:
     for approval in decision.members.values():
-        mark_latest_approval(store.directory, approval)
+        mark_latest_approval(store.directory, approval, store.owner_id)
     store.add_approvals(decision)
 
 
@@ -152,11 +154,11 @@ class RevokeCredentials(Request, frozen=True):
 
     def apply_to(self, store: DecisionStore) -> None:
         directory, copies = store.directory, RevocationCopies(store.directory)
-        known = copies.list_copies(load_ledger(directory))
+        known = copies.list_copies(load_ledger(directory), store.owner_id)
 
         def write_file(path: Path, content: bytes) -> None:
             store.write_file(path, content)
-            copies.save_copy(content)
+            call_for_users(partial(copies.save_copy, content), store.owner_id)
 
         if self.credential:
             revocation_file.revoke_credential(directory, self.credential, write_file, known)
@@ -213,8 +215,8 @@ class SaveInvitation(Request, frozen=True):
         elif not (previous or withdrawal):
             raise InputError(f"{store.directory} has no invitation for {self.name!r}")
         if previous:
-            remove_marker(previous)
-        replace_marker(store.directory, self.name, self.invitation)
+            call_for_users(partial(remove_marker, previous), store.owner_id)
+        replace_marker(store.directory, self.name, self.invitation, store.owner_id)
         if withdrawal:
             _save_decision(store, create_decision(store.directory, withdrawal))
         store.write_file(store.directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
@@ -231,8 +233,8 @@ class ResumeInvitations(Request, frozen=True):
             suffix = f" for {self.name!r}" if self.name else ""
             raise InputError(f"{store.directory} has no suspended token{suffix}")
         for invitation in suspended:
-            remove_marker(invitation)
-            create_marker(invitation)
+            call_for_users(partial(remove_marker, invitation), store.owner_id)
+            call_for_users(partial(create_marker, invitation), store.owner_id)
 
 
 class RedeemInvitation(Request, frozen=True):
@@ -255,7 +257,7 @@ class RedeemInvitation(Request, frozen=True):
             relays = load_peer_config(directory).relays
             check_new_members([*list_joined_founders(directory), member], relays=relays)
         invitations[member.name] = replace(invitation, redemption=self.redemption)
-        create_marker(invitations[member.name])
+        call_for_users(partial(create_marker, invitations[member.name]), store.owner_id)
         store.write_file(directory / INVITATIONS_FILE_NAME, format_invitations(invitations))
         known = store.get_approvals().members
         if self.decision and not any(

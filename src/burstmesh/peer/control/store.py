@@ -18,8 +18,9 @@ from burstmesh.peer.vote_digest import find_digest_directory
 class DecisionStore:
     """Its user holds the lock of `directory`. A running peer has a subclass."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, owner_id: int | None = None) -> None:
+        """`owner_id` is that of `find_other_owner`, and only for a command."""
+        self.directory, self.owner_id = directory, owner_id
 
     def write_file(self, path: Path, content: bytes) -> None:
         replace_shared_file(path, content)
