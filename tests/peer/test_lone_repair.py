@@ -140,6 +140,14 @@ def test_start_repairs_either_log_from_the_other(directory, original, name):
     assert not list_defects(directory)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`fork` only warns")
+def test_fork_repeats_an_amendment_whose_record_vote_and_approval_are_lost(directory, tmp_path):
+    remove_accepted_record(directory)
+    corrupt_record(directory, LAST_STEP)
+    fork_run(directory, LAST_STEP - 1, tmp_path / "fork")
+    assert "[[amendments]]" in (tmp_path / "fork/run.toml").read_text()
+
+
 @pytest.mark.parametrize("lost_steps", [[LAST_STEP], [2, 3]])
 def test_member_without_a_record_names_a_fork_that_works(directory, original, tmp_path, lost_steps):
     remove_accepted_record(directory)

@@ -524,14 +524,14 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
         origin = f"this lab's vote for step {step}"
     is_uncertain = True
     with contextlib.suppress(InputError):  # The approvals may be corrupt too.
-        # A withdrawn approval counts, since its withdrawal may have been too late.
         is_uncertain = any(
-            (approval.base_step is None or approval.base_step >= max(history.changes))
+            not approval.is_withdrawn
+            and (approval.base_step is None or approval.base_step >= max(history.changes))
             and not is_equivalent(approval.amendments, amendments)
             and not find_past_change(amendments, approval.amendments, step)
             for approval in load_all_approvals(stored.path).amendments.values()
         )
-    consequence = "this lab knows no approval of a later list"
+    consequence = "it lacks any of a later step, so compare its run.toml with the parent's"
     if is_uncertain:
         consequence = (
             "a lost step may have committed another list that a lab has approved, so this lab "
