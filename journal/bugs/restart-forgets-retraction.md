@@ -10,5 +10,5 @@
 - **Other retractions** record no accusation: those for the peer's own fault, a tie with another lab, or a cancelled outlier's audit. A simulated cut and restart
   lost one too. So `hosts.json` also lists the last four steps that the lab has retracted for any reason, and a start repeats those that are uncommitted.
   The other members do not store that list: a link that could carry it carries the epoch first. A peer that may have been restored [needs no list](restore-forgets-unheard-retraction.md).
-- **Cost.** Those steps, if they are still open, are exchanged again without streaming, even for an old exclusion.
+- **Cost.** Those steps, if they are still open and [have a sum of the earlier process](recovering-peer-crash-loop-stalls-majority.md), are exchanged again without streaming, even for an old exclusion.
 - **Test.** `tests/simulator/test_retraction.py`.

@@ -3,6 +3,7 @@
 - **Found by** a review of the code (a model). [An earlier entry](restart-forgets-retraction.md) took it for unfixable.
 - **Symptom.** In the simulator, a lab retracted a step during a cut, and was restored from a backup. It then voted for the retracted sums.
 - **Cause.** Only `hosts.json` and its copy in `/dev/shm` listed the retraction.
-- **Fix.** A peer that starts without a provably current vote needs no list: it starts a new epoch of every step that its previous process may have sent sums of. That ends with its recovery.
-- **Cost.** After a reboot, a restore or a new member's start, up to four steps are exchanged without streaming, and a complete one is computed again. Not measured.
+- **Fix.** A peer that starts without a provably current vote needs no list: it withdraws its earlier sums from every step that may have any. That ends with its recovery.
+- **Cost.** After a reboot, a restore or a new member's start, each open step that has such a sum is exchanged again without streaming, and a complete one is computed again.
+  At first that applied to all four steps, which [stopped the majority](recovering-peer-crash-loop-stalls-majority.md) during a crash loop.
 - **Test.** `test_a_retraction_that_no_member_has_heard_outlasts_a_restore_after_a_reboot`.

@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import Amendment, BatchConfig, OptimizerChange
-from burstmesh.mesh.messages import FinishedChunk, PoolSum
+from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR
+from burstmesh.mesh.messages import FinishedChunk, Heartbeat, PoolSum
+from burstmesh.mesh.step import STREAMING_EPOCH_COUNT
 from burstmesh.testbed.simulator.engine import FakeModel
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -248,6 +250,55 @@ def test_a_retraction_that_no_member_has_heard_outlasts_a_restore_after_a_reboot
     lab.finish_run()
 
 
+@pytest.mark.parametrize("has_heartbeats", [False, True])
+def test_a_withdrawal_outlasts_its_process_and_covers_sums_that_arrive_later(has_heartbeats):
+    """The leader first learns of the faulty sums from a member that returns after a cut."""
+    lab = FaultyLab(3, is_leader=False)
+    (member,) = (peer for peer in lab.others if peer is not lab.leader)
+    node, network = lab.leader.node, lab.simulation.network
+    step, handle_message = node.steps.get_step(lab.step), node.handle_message
+    delayed_messages, is_delaying = [], True
+
+    def delay_message(sender, message, payload):
+        if isinstance(message, PoolSum | FinishedChunk) and is_delaying:
+            delayed_messages.append((sender, message, bytes(payload)))
+            return
+        if isinstance(message, Heartbeat) and (is_delaying or not has_heartbeats):
+            reports = {
+                number: replace(r, holds=replace(r.holds, contributor_ids=frozenset()))
+                for number, r in message.steps.items()
+            }
+            message = replace(message, steps=reports)
+        handle_message(sender, message, payload)
+
+    def list_contributors(mesh_step):
+        return [name for name, _ in mesh_step.holds.known.contributor_ids]
+
+    node.handle_message = delay_message
+    lab.wait_until(lambda: lab.peer.node.contribution.computed)
+    lab.world.run_until(lambda: False, 0.1)
+    assert lab.peer.name in list_contributors(member.node.steps.get_step(lab.step))
+    links = {(member.name, lab.peer.name), (member.name, lab.leader.name)}
+    network.cuts["member"] = links | {link[::-1] for link in links}
+    network.cuts["peer"] = {(lab.peer.name, lab.leader.name)}
+    backup = lab.peer.approvals, lab.peer.host_evidence
+    lab.accuse_host(is_verdict=True)
+    lab.peer.stop(loses_power=True)
+    lab.peer.approvals, lab.peer.host_evidence = backup
+    lab.peer.start()
+    del network.cuts["peer"]
+    lab.wait_until(lambda: step.holds.known.withdrawals)
+    lab.peer.stop()
+    assert not step.epoch and lab.peer.name not in list_contributors(step)
+    is_delaying = False
+    del network.cuts["member"]
+    if not has_heartbeats:
+        for arguments in delayed_messages:
+            handle_message(*arguments)
+    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
+    assert step.epoch > STREAMING_EPOCH_COUNT
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="no message of the lab arrives")
 def test_a_majority_commits_no_sums_that_a_cut_off_lab_has_retracted():
     lab = FaultyLab(3, is_leader=False)
@@ -276,6 +327,19 @@ def test_a_proposed_step_commits_and_is_logged(caplog):
     assert (
         f"step {lab.step} may include a wrong result of host {lab.worker.host.name}" in caplog.text
     )
+
+
+def test_the_chunks_of_a_proposal_have_unknown_contributors_in_a_later_epoch():
+    lab = FaultyLab(3, is_leader=True, is_healthy=True)
+    for peer in lab.others:
+        SimulatedSlowDisk(peer.process, 2.0)
+    lab.wait_until(lambda: lab.leader.node.consensus.proposal)
+    step = lab.leader.node.steps.get_step(lab.step)
+    step.request_retraction()
+    step.holds.merge_withdrawals(frozenset([("absent", 10)]))
+    lab.wait_until(lambda: (UNKNOWN_CONTRIBUTOR, 0) in step.holds.known.contributor_ids)
+    lab.leader.node.driver.decide_step()
+    assert step.epoch == 1
 
 
 def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once():

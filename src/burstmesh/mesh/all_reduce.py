@@ -175,6 +175,7 @@ class AllReduce:
         self, shards: ShardRange, pool_sum: CheckedPartial, weights_digest: bytes
     ) -> None:
         if (gradient_index := pool_sum.gradient_index) not in self._finished:
+            self._holds.add_contributor(self._neighbors.name)
             # The pool's identifier of the step lacks the checksum of its weights.
             pool_sum = replace(pool_sum, step_id=self.step_id)
             addend = _Addend(self._neighbors.name, pool_sum, weights_digest)

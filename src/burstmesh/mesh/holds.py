@@ -4,14 +4,21 @@ A pool streams its sums before it has checked the whole assignment. An announcem
 could arrive after the proposal, or die with its peer. So a lab opens a hold before its first sum
 leaves, and releases it once no doubt is left. Every sum, finished chunk and heartbeat carries all
 holds that its sender knows, so whoever has a term also has that term's hold.
+
+A term's contributor travels in the same way. So a restarted peer can withdraw the sums of its
+earlier processes without knowing of any: only an epoch that turns out to have one is replaced.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 
-from burstmesh.mesh.messages import HoldId, HoldSet
+from msgspec.structs import replace
+
+from burstmesh.mesh.messages import HoldId, HoldSet, Withdrawal
 
 MAX_HOLD_S = 60.0
 """A complete gradient waits this long for a release, and is then computed again."""
+UNKNOWN_CONTRIBUTOR = ""
+"""The contributor of chunks from a record's gradient, since a record names none."""
 
 
 class StepHolds:
@@ -33,7 +40,32 @@ class StepHolds:
         if holds != self.known:
             released_ids = self.known.released_ids | holds.released_ids
             open_ids = (self.known.open_ids | holds.open_ids) - released_ids
-            self.known = HoldSet(open_ids, released_ids)
+            contributor_ids = self.known.contributor_ids | holds.contributor_ids
+            self.known = HoldSet(open_ids, released_ids, contributor_ids, self.known.withdrawals)
+            self.merge_withdrawals(holds.withdrawals)
+
+    def merge_withdrawals(self, withdrawals: frozenset[Withdrawal]) -> None:
+        if not withdrawals <= self.known.withdrawals:
+            epochs = dict(sorted(self.known.withdrawals | withdrawals))
+            self.known = replace(self.known, withdrawals=frozenset(epochs.items()))
+
+    def add_contributor(self, name: str) -> None:
+        contributor_id = (name, dict(self.known.withdrawals).get(name, 0))
+        if contributor_id not in self.known.contributor_ids:
+            self.merge_holds(HoldSet(contributor_ids=frozenset([contributor_id])))
+
+    def list_due_withdrawals(self, includes_unknown: bool) -> list[Withdrawal]:
+        """Return the withdrawals that cover a sum of this epoch.
+
+        With `includes_unknown`, each of them covers the chunks of UNKNOWN_CONTRIBUTOR.
+        """
+        contributor_ids = self.known.contributor_ids
+        is_unknown = includes_unknown and (UNKNOWN_CONTRIBUTOR, 0) in contributor_ids
+        return [
+            (name, epoch)
+            for name, epoch in sorted(self.known.withdrawals)
+            if is_unknown or any(n == name and e < epoch for n, e in contributor_ids)
+        ]
 
     def set_own_hold(self, is_held: bool) -> bool:
         """Open or release this lab's hold. Return whether that is a change."""

@@ -69,16 +69,26 @@ class Plan(Message, frozen=True):
 HoldId: TypeAlias = tuple[str, int]
 """The holder's name, and a number that none of its other processes uses."""
 
+Withdrawal: TypeAlias = tuple[str, int]
+"""A member's name and an epoch. No lower epoch may have a sum that the member sent before this."""
+
+ContributorId: TypeAlias = tuple[str, int]
+"""A member's name, and the epoch of its `Withdrawal` when it sent a sum, or 0 if it had none."""
+
 
 class HoldSet(msgspec.Struct, frozen=True, array_like=True):
     """The holds on one epoch of a step that the sender knows. See `StepHolds`."""
 
     open_ids: frozenset[HoldId] = frozenset()
     released_ids: frozenset[HoldId] = frozenset()
+    contributor_ids: frozenset[ContributorId] = frozenset()
+    """Those of the sums that have entered the epoch."""
+    withdrawals: frozenset[Withdrawal] = frozenset()
+    """The highest one of each member. Unlike the other fields, they apply across epochs."""
 
     def __repr__(self) -> str:
         """The ids are sorted, so that a simulator's trace does not depend on PYTHONHASHSEED."""
-        return f"HoldSet({sorted(self.open_ids)}, released_ids={sorted(self.released_ids)})"
+        return f"HoldSet{tuple(map(sorted, msgspec.structs.astuple(self)))}"
 
 
 class PoolSum(Message, frozen=True):

@@ -12,7 +12,7 @@ from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.holds import StepHolds
-from burstmesh.mesh.messages import Heartbeat, HoldId, Plan, ShardRange, StepReport
+from burstmesh.mesh.messages import Heartbeat, HoldId, HoldSet, Plan, ShardRange, StepReport
 from burstmesh.training.partial import CheckedPartial, StepId
 
 STREAMING_EPOCH_COUNT = 2
@@ -20,6 +20,11 @@ STREAMING_EPOCH_COUNT = 2
 MAX_EPOCH_INCREMENT = 1 << 40
 
 CreateAllReduce: TypeAlias = Callable[["MeshStep", StepId], AllReduce]
+
+
+def _get_highest_epoch(epoch: int, holds: HoldSet) -> int:
+    """Return `epoch`, or a higher one that a withdrawal in `holds` may have started elsewhere."""
+    return max([epoch, *(withdrawal_epoch for _, withdrawal_epoch in holds.withdrawals)])
 
 
 @dataclass
@@ -92,10 +97,13 @@ class MeshStep:
     def retract_inherited_sums(self) -> None:
         """The previous process's epochs are unknown, so a random increment avoids all of them.
 
-        This is repeated if a member's first heartbeat has a still higher epoch.
+        This is repeated if a member's first heartbeat has a still higher epoch. The new epoch
+        starts only once some peer finds such a sum, so a restart alone interrupts no all-reduce.
         """
-        self._next_epoch += 1 + next(self._hold_ids)[1] % MAX_EPOCH_INCREMENT
-        self._fresh_epoch = self._next_epoch
+        name, number = next(self._hold_ids)
+        increment = 1 + number % MAX_EPOCH_INCREMENT
+        self._fresh_epoch = _get_highest_epoch(self._next_epoch, self.holds.known) + increment
+        self.holds.merge_withdrawals(frozenset([(name, self._fresh_epoch)]))
 
     def request_epoch(self, epoch: int) -> None:
         self._next_epoch = max(self._next_epoch, epoch)
@@ -103,7 +111,9 @@ class MeshStep:
     def start_next_epoch(self) -> None:
         """The caller cancels the pool's work on this step in the same event."""
         self.discard_sums()
+        withdrawals = self.holds.known.withdrawals
         self.epoch, self.holds = self._next_epoch, StepHolds(self._hold_ids)
+        self.holds.merge_withdrawals(withdrawals)
         self.has_earlier_own_sums |= self.has_own_sums
         self.open_stream_count = 0
         self.has_own_sums = self.are_own_sums_retracted = self.is_complete = False
@@ -116,9 +126,11 @@ class MeshStep:
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         report = heartbeat.get_step_report(self.number)
         self.request_epoch(report.epoch)
+        self.holds.merge_withdrawals(report.holds.withdrawals)
         if sender not in self._reporting_names:
             self._reporting_names.add(sender)
-            if self._fresh_epoch and report.epoch > self._fresh_epoch:
+            highest_epoch = _get_highest_epoch(report.epoch, report.holds)
+            if self._fresh_epoch and highest_epoch > self._fresh_epoch:
                 self.retract_inherited_sums()
         if report.epoch != self.epoch:
             report = StepReport()
@@ -217,7 +229,7 @@ class OpenSteps:
             if heartbeat.committed_step or any(r.plan_version for r in heartbeat.steps.values()):
                 self._inherited_steps |= {heartbeat.committed_step + n for n in (1, 2, 3, 4)}
         for number, report in heartbeat.steps.items():
-            if report.epoch and number > self._committed_step:
+            if (report.epoch or report.holds.withdrawals) and number > self._committed_step:
                 self.get_step(number)
         for step in self:
             step.handle_heartbeat(sender, heartbeat)

@@ -19,7 +19,7 @@ from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.member_tracker import MemberTracker
-from burstmesh.mesh.messages import Failure, FinishedChunk, Heartbeat, Plan, PoolSum
+from burstmesh.mesh.messages import Failure, FinishedChunk, Heartbeat, Plan, PoolSum, Withdrawal
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.delivery import is_assignment_finished
@@ -36,6 +36,11 @@ from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
 
 logger = logging.getLogger(__name__)
+
+RETRACTION_WARNING = (
+    "step %d: retracting its sums, since %s; if the leader has already proposed the "
+    "step, check it with `burstmesh verify --recompute`"
+)
 
 
 class StepDriver:
@@ -219,13 +224,15 @@ class StepDriver:
         def list_conditions() -> list[tuple[bool, ...]]:
             return [(s.is_retracted, s.is_complete and s.holds.is_held) for s in self.steps]
 
-        previous_conditions = list_conditions()
+        previous_conditions, previous_withdrawals = list_conditions(), self._list_withdrawals()
         self.steps.handle_heartbeat(sender, heartbeat)
         if self._accused_names:
             self.retract_sums(self._accused_names, ())
         elif self._may_lack_retractions:
             self._retract_inherited_steps()
-        if list_conditions() != previous_conditions:
+        if has_new_withdrawals := self._list_withdrawals() != previous_withdrawals:
+            self._context.schedule_heartbeat()
+        if has_new_withdrawals or list_conditions() != previous_conditions:
             self.decide_step()
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
@@ -287,17 +294,18 @@ class StepDriver:
         """`delivered_steps` are those to which the hosts have contributed in this process."""
         self._accused_names = host_names
         inherited = self.steps.take_inherited_steps()
+        reason = f"host {host_names} is in doubt"
         for step in dict.fromkeys(inherited + self.steps.list_steps(delivered_steps)):
             is_in_epoch = step.has_own_sums or step in inherited
-            if is_in_epoch:
-                self.retract_step(step, f"host {host_names} is in doubt")
-            else:  # A new epoch would only make the other labs repeat their work.
+            if step.number in delivered_steps and step.has_own_sums:
+                self.retract_step(step, reason)
+            elif step.number in delivered_steps:  # A new epoch would only repeat other labs' work.
                 step.are_own_sums_retracted = True
                 self._runtime.call_later(0, self.decide_step)
                 if step.has_earlier_own_sums:
                     self.on_retraction(step.number)
             if step in inherited:
-                step.retract_inherited_sums()
+                self._withdraw_inherited_sums(step, reason)
             if self._is_proposed(step) and (is_in_epoch or step.has_earlier_own_sums):
                 logger.error(
                     "step %d may include a wrong result of host %s", step.number, host_names
@@ -306,28 +314,44 @@ class StepDriver:
     def repeat_retractions(self, numbers: Collection[int]) -> None:
         """`numbers` are the steps that this peer's previous process has retracted."""
         for step in self.steps.list_steps(numbers):
-            self.retract_step(step, "this peer did so before its restart")
-            step.retract_inherited_sums()
+            self._withdraw_inherited_sums(step, "this peer did so before its restart")
 
     def retract_step(self, step: MeshStep, reason: str) -> None:
         """A proposed record may already be chosen, so it keeps its gradient."""
         step.are_own_sums_retracted = True
         self.on_retraction(step.number)
         if not step.is_retracted:
-            logger.warning(
-                "step %d: retracting its sums, since %s; if the leader has already proposed the "
-                "step, check it with `burstmesh verify --recompute`",
-                step.number,
-                reason,
-            )
+            logger.warning(RETRACTION_WARNING, step.number, reason)
             step.request_retraction()
             self._runtime.call_later(0, self.decide_step)
+
+    def _withdraw_inherited_sums(self, step: MeshStep, reason: str) -> None:
+        self.on_retraction(step.number)
+        if not step.is_retracted:
+            logger.warning(RETRACTION_WARNING, step.number, reason)
+        step.retract_inherited_sums()
+        self._runtime.call_later(0, self.decide_step)
+        self._runtime.call_later(0, self._context.schedule_heartbeat)
+
+    def _list_withdrawals(self) -> set[tuple[int, Withdrawal]]:
+        return {(step.number, w) for step in self.steps for w in step.holds.known.withdrawals}
+
+    def _apply_withdrawals(self, step: MeshStep) -> None:
+        """Request a new epoch if this one has a withdrawn sum. Every proposal follows this check.
+
+        A record's chunks return in each epoch, so they count only for a new proposal.
+        """
+        can_propose = self._consensus.is_leader and not self._is_proposed(step)
+        for name, epoch in step.holds.list_due_withdrawals(includes_unknown=can_propose):
+            if epoch > step.epoch:
+                logger.info("step %d: %s withdraws its sums after a restart", step.number, name)
+                step.request_epoch(epoch)
 
     def _retract_inherited_steps(self) -> None:
         """Until this peer has recovered, each member's first heartbeat can show further ones."""
         self._may_lack_retractions = not self._consensus.state.is_recovered
         for step in self.steps.take_inherited_steps():
-            logger.debug("step %d: starting a new epoch, since this disk may be old", step.number)
+            logger.debug("step %d: withdrawing any sums, since this disk may be old", step.number)
             step.retract_inherited_sums()
 
     def _is_proposed(self, step: MeshStep) -> bool:
@@ -399,6 +423,7 @@ class StepDriver:
         """Start the next epoch of each retracted step, and drop the work that depends on it."""
         for step in self.steps:
             work = next((w for w in self.contribution.open_steps if w.step is step), None)
+            self._apply_withdrawals(step)
             if not step.is_retracted and self.contribution.has_interrupted_stream(step):
                 logger.info("step %d: withdrawing the sums of an unfinished stream", step.number)
                 step.request_retraction()

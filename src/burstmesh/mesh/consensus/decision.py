@@ -11,6 +11,7 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.recomputation import rebuild_record
@@ -116,6 +117,7 @@ class StepDecision:
             # The pool now moves on, so this peer can serve the step only from finished chunks.
             for index in all_reduce.list_unfinished():
                 packed = replica.get_chunk(replica.step, digests[index]) or b""
+                step.holds.add_contributor(UNKNOWN_CONTRIBUTOR)
                 all_reduce.add_finished(index, digests[index], packed)
         if digests is None:
             if lag <= 0 or step.plan:
