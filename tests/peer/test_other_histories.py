@@ -81,33 +81,3 @@ def test_peers_with_equal_keys_and_another_founders_id_link_only_with_one_file(t
     path.write_text(text)
     with run_peers(peers, until_step=1):
         pass
-
-
-def test_lagging_member_follows_the_committed_history_beside_an_abandoned_one(tmp_path):
-    healthy, lagging, stale = peers = create_mesh(tmp_path, [1, 0, 0]).peers
-    for step in (2, 7):
-        with run_peers(peers, until_step=step):
-            pass
-        for peer in peers:
-            copy_directory(peer.directory, tmp_path / f"backup-{peer.name}-{step}")
-    for peer in peers:
-        copy_directory(tmp_path / f"backup-{peer.name}-2", peer.directory)
-        approve_rate(peer, 4)
-    with run_peers(peers, until_step=2):
-        wait_until(lambda: all((s := peer.get_status()) and s.is_current for peer in peers))
-    with run_peers([healthy, stale], until_step=5):
-        pass
-    copy_directory(tmp_path / f"backup-{stale.name}-7", stale.directory)
-    healthy = LocalPeer(healthy.directory, [], ["--workers", "0"])
-
-    def has_seen_longer_history():
-        status = lagging.get_status()
-        return status and (status.step > 2 or "at step 2 of 7" in status.waiting_for)
-
-    with run_peers([], until_step=7, other_peers=[lagging, stale]):
-        wait_until(has_seen_longer_history)
-        with run_peers([], until_step=7, other_peers=[healthy]):
-            wait_until(lambda: any(peer.process.poll() is not None for peer in (healthy, stale)))
-            assert healthy.process.poll() is None and stale.wait_for_exit() == 2
-            wait_until(lambda: lagging.has_step(5))
-            assert lagging.get_status().checksum == healthy.get_status().checksum

@@ -1,5 +1,7 @@
 """Open bugs of a mesh, in simulated time. docs/known-issues.md has a row for each."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +16,7 @@ from tests.simulator.test_disk_repair import corrupt_record, open_store, train_m
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_retraction import FaultyLab
-from tests.simulator.test_retrained_steps import check_records, stop_after_steps
+from tests.simulator.test_retrained_steps import approve_amendment, check_records, stop_after_steps
 from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
 
@@ -27,10 +29,9 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a member that lacks it is served")
-def test_lagging_member_copies_no_abandoned_history_with_a_change_of_members():
-    simulation, peers = restore_abandoned_history(has_member_change=True, has_lagging_member=True)
-    _, lagging, stale = peers
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="an unrecovered peer serves its log")
+def test_lagging_member_copies_no_abandoned_history():
+    simulation, (_, lagging, stale) = restore_abandoned_history(has_lagging_member=True)
     lagging.start()
     stale.start()
     simulation.world.run_until(lambda: False, 10)
@@ -144,3 +145,20 @@ def test_lone_member_recomputes_an_old_record_that_is_lost_from_every_file():
     peer.start()
     wait_for_step(simulation, 30, [peer])
     assert not open_store(simulation, peer).log.list_lost_steps()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejection blames the leader")
+def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
+    meshes = [start_simulation(2, step_count=1000) for _ in range(2)]
+    for from_step, (simulation, peers) in enumerate(meshes, 900):
+        approve_amendment(simulation, peers, from_step)
+        wait_for_step(simulation, 6, peers)
+        for peer in peers:
+            peer.stop()
+            peer._checker = Mock()  # It would reject the second history at once.
+    (_, old_peers), (simulation, peers) = meshes
+    peers[-1].disk.replace_contents(old_peers[-1].disk.copy_contents())
+    for peer in peers:
+        peer.start()
+    simulation.world.run_until(lambda: "is faulty" in caplog.text, 20)
+    assert "is faulty" not in caplog.text

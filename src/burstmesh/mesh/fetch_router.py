@@ -4,10 +4,9 @@ from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.messages import FetchReply, FetchReport, ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.head_comparison import HEAD_HASH_BYTES, HeadComparison
-from burstmesh.mesh.replication.log_exchange import COPY_TAG
 from burstmesh.mesh.replication.lone_history import check_fetched_records, is_log_in_doubt
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
-from burstmesh.mesh.replication.repair import REPAIR_TAG, decode_records
+from burstmesh.mesh.replication.repair import decode_records
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.runtime import Buffer
 
@@ -38,10 +37,8 @@ class FetchRouter:
         is_in_doubt = is_log_in_doubt(context.membership) and sender != context.settings.name
         if is_in_doubt or self.head_comparison.is_fetch_refused(sender):
             context.neighbors.send(sender, FetchReply(key, is_found=False))
-        elif not self._is_withheld(sender, key):
+        else:
             self._server.handle_fetch(sender, key)
-        elif key.digest != COPY_TAG:  # After a refusal, a leader would decide those steps again.
-            context.neighbors.send(sender, FetchReply(key, is_found=False))
 
     def handle_reply(self, sender: str, reply: FetchReply, payload: Buffer) -> None:
         """Handle any reply but a manifest's."""
@@ -60,24 +57,12 @@ class FetchRouter:
 
     def build_report(self) -> FetchReport:
         retention, is_served = self._retention, not is_log_in_doubt(self._context.membership)
-        is_offered = is_served and not self.head_comparison.is_log_withheld
         return FetchReport(
-            first_gradient_step=retention.first_offered_gradient_step if is_offered else MAX_STEP,
-            snapshot_steps=retention.offered_snapshot_steps if is_offered else (),
+            first_gradient_step=retention.first_offered_gradient_step if is_served else MAX_STEP,
+            snapshot_steps=retention.offered_snapshot_steps if is_served else (),
             manifest_digests=self._manifests.present_digests,
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
             logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
             head_hash=self._context.replica.head.record_hash[:HEAD_HASH_BYTES],
-            head_contradictions=self.head_comparison.build_report(),
-        )
-
-    def _is_withheld(self, requester: str, key: ItemKey) -> bool:
-        """Only records count as committed. `is_fetch_refused` decides for a contradicting peer."""
-        return (
-            self.head_comparison.is_log_withheld
-            and key.kind == "records"
-            and key.digest != REPAIR_TAG
-            and requester != self._context.settings.name
-            and not self.head_comparison.is_contradicted_by(requester)
         )

@@ -334,8 +334,6 @@ class FetchReport(_Report, frozen=True):
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
     head_hash: bytes = b""
     """A prefix of the record hash of the heartbeat's `committed_step`."""
-    head_contradictions: dict[str, bool] = {}
-    """For members that are not ready and not ahead, whether their head contradicts this log."""
 
 
 class ApprovalReport(_Report, frozen=True):

@@ -10,7 +10,7 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.membership import Membership
-from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, RecoverReply, get_majority
+from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
 from burstmesh.mesh.doubts import DoubtTracker
@@ -183,8 +183,6 @@ class MeshNode:
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
             case Prepare() if self.leadership.withholds_promises:
-                pass
-            case RecoverReply() if self._fetches.head_comparison.is_contradicted_by(sender):
                 pass
             case ConsensusMessage() if not self.members.uncertain_step:
                 self._handle_consensus_message(sender, message)

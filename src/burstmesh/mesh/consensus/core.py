@@ -182,10 +182,6 @@ class Consensus:
         if accepted and hash_record(accepted.record) == record_hash:
             self.chosen = accepted.record
 
-    def confirm_log(self) -> None:
-        """Note that the caller's log holds no abandoned history."""
-        self.state = replace(self.state, is_log_unconfirmed=False)
-
     def campaign(self, highest_known: Ballot) -> None:
         """Start phase 1 with a ballot above `highest_known`."""
         check_invariant(self.state.is_recovered, "a campaign started before recovery")

@@ -48,8 +48,6 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     chosen_change_hash: bytes = b""
     chosen_change_step: int = 0
     """Of the latest record for which this voter has sent `Chosen`. Step 0 voids the hash."""
-    is_log_unconfirmed: bool = False
-    """The disk may be a backup of an abandoned history. See `HeadComparison`."""
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

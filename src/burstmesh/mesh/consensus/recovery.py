@@ -5,7 +5,6 @@ one, which supersedes its votes in flight, and collects the others' states. Each
 replies of a set that intersects every majority.
 """
 
-from collections.abc import Collection
 from typing import Self
 
 import msgspec
@@ -19,17 +18,6 @@ def get_recovery_counts(member_count: int) -> tuple[int, int]:
     """Return how many recovered others, or else how many others in any state, must reply."""
     intersecting_count = member_count - paxos.get_majority(member_count) + 1
     return intersecting_count, min(member_count - 1, intersecting_count + 2)
-
-
-def has_recovery_quorum(
-    recovered_flags: Collection[bool], member_count: int, absent_count: int
-) -> bool:
-    """`recovered_flags` has an entry for each other member that counts."""
-    recovered_count, any_count = get_recovery_counts(member_count)
-    return (
-        sum(recovered_flags) + absent_count >= recovered_count
-        or len(recovered_flags) + absent_count >= any_count
-    )
 
 
 class Recovery(msgspec.Struct, frozen=True):
@@ -89,11 +77,13 @@ class Recovery(msgspec.Struct, frozen=True):
             promised=max(other.promised for other in states),
             accepted=accepted,
             is_recovered=True,
-            is_log_unconfirmed=False,
             is_provisional=bool(accepted and accepted.record.members),
         )
 
     def _has_quorum(self, state: VoteState) -> bool:
         replies = paxos.select_usable_replies(state, self.replies).values()
-        recovered_flags = [reply.is_recovered for reply in replies]
-        return has_recovery_quorum(recovered_flags, self.member_count, self.absent_count)
+        recovered_count, any_count = get_recovery_counts(self.member_count)
+        return (
+            sum(reply.is_recovered for reply in replies) + self.absent_count >= recovered_count
+            or len(replies) + self.absent_count >= any_count
+        )

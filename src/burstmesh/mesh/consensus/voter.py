@@ -26,8 +26,6 @@ def load_consensus(
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
     state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
-    if not is_trusted:
-        state = replace(state, is_log_unconfirmed=True)
     # The gradient of a step up to `committed_step` may have been pruned behind a snapshot.
     if state.accepted and state.accepted.record.step > committed_step:
         record = state.accepted.record
