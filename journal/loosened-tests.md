@@ -304,3 +304,13 @@ Without medians, the local pool of test_overlap.py retries two tasks with one of
 - data/test_tokenizer_fidelity.py and test_dropped_splits.py, mesh/test_message_sizes.py, peer/test_file_errors.py and test_state_cache.py, simulator/test_retraction.py,
   transfer/test_weight_segments.py and audit/faults.py changed only their set-up.
 - The other tests that left test_growth.py, test_undetected_faults.py and the `test_open_bugs.py` files have successors without an xfail.
+
+## Tests that assumed generation 0
+
+A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) for its credentials. A model that had not written the changes found each as strict as before.
+
+| Test | Change |
+|---|---|
+| `test_repeated_request_does_not_supersede_a_later_decision` | It compares the ledger without the peer's copy of its revocations |
+| `test_running_peer_refuses_another_user` | It requires unchanged revocations, instead of generation 0 |
+| `test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy` | It waits for the exact copy at the other member, instead of any. It no longer covers generation 0, which earlier directories have |

@@ -7,3 +7,5 @@
 - **Fix:** both include it. A mesh of an earlier release has no id, and keeps both values.
 - **Cost:** 16 bytes in each upgrade report, and one hash at a peer's start.
 - **Tests:** `test_upgrade_of_a_mesh_with_equal_keys_does_not_count` and `test_notice_does_not_stop_another_mesh_with_equal_keys`.
+- **Between unreleased commits:** 86621c8c has a `founders_id`, but omits it from its reports. An independent tester (a model) showed that a stopped peer of that commit therefore
+  does not follow a staged upgrade. Meshes of the releases do. The changelog tells such a mesh to upgrade at one `--until-step`.

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.members import load_founders_id
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.net import revocation_file
 from burstmesh.net.revocation_file import (
@@ -18,6 +19,7 @@ from burstmesh.net.revocation_file import (
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.peer.worker_access import WorkerAccess
 from tests.net import test_revocation
+from tests.peer.test_approvals import create_mesh
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command, copy_directory
@@ -156,6 +158,28 @@ def test_meshes_of_one_key_admit_only_their_own_credentials(deployment, tmp_path
     own = issue_credential(directories[1], tmp_path / "own")
     peer = deployment.start_peer("a", worker_count=0)
     assert [dial_pool(peer, path) for path in (foreign, own)] == ["revoked", "admitted"]
+
+
+def test_meshes_of_one_key_at_one_path_have_separate_copies(deployment):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    directory = deployment.directory / "a"
+    call_command("credential", directory, "--revoke-all")
+    assert any(RevocationCopies(directory).list_copies(load_ledger(directory)))
+    path = directory / "founders.toml"
+    path.write_text(path.read_text().replace(load_founders_id(path), 16 * "0"))
+    assert not any(RevocationCopies(directory).list_copies(load_ledger(directory)))
+
+
+def test_rebuilt_directory_keeps_its_generation_although_init_had_a_fast_clock(
+    tmp_path, monkeypatch
+):
+    test_revocation.shift_clock(monkeypatch, 365)
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    copy = merge_revocations(peer.directory, [])
+    test_revocation.shift_clock(monkeypatch, 0)
+    revoke_all_credentials(tmp_path)  # As `init --founders` does.
+    generation = load_revocations(tmp_path).generation
+    assert load_revocations(tmp_path, copies=[copy]).generation == generation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old backup has such a file too")

@@ -11,6 +11,12 @@ from tests.pool.test_faulty_peer_machine import attempt_step
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 
+FIELDS_OF_4AA466F6 = {
+    *("version", "exclusions", "suspicions", "is_incomplete", "audited_steps", "retracted_steps"),
+    *("revision", "readmissions", "accusations", "inactive_suspicions", "confirmed_domains"),
+    "failure_domains",
+}
+
 
 def start_only_host(directory, host=FAULTY_HOST):
     simulated = start_pool(directory, [], audit_fraction=1)
@@ -59,6 +65,16 @@ def test_conviction_outlasts_a_reboot_only_for_a_named_host(tmp_path, is_named):
     inject_fault(start_only_host(tmp_path, Host("node", "boot-1", is_named)))
     rebooted = start_only_host(tmp_path, Host("node", "boot-2", is_named))
     assert bool(inject_fault(rebooted)) == is_named
+
+
+def test_file_with_a_conviction_has_only_fields_that_4aa466f6_accepts(tmp_path):
+    inject_fault(start_only_host(tmp_path))
+    assert inject_fault(start_only_host(tmp_path)) == [FAULTY_HOST.name]
+    content = msgspec.json.decode((tmp_path / EVIDENCE_FILE_NAME).read_bytes())
+    assert set(content) <= FIELDS_OF_4AA466F6
+    assert [record["host"] for record in content["inactive_suspicions"]] == [
+        record["host"] for record in content["exclusions"]
+    ]
 
 
 def test_two_verdicts_against_one_worker_are_one_conviction(tmp_path):

@@ -37,7 +37,7 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.net.revocation_file import revoke_all_credentials
+from burstmesh.net.revocation_file import draw_first_generation, revoke_all_credentials
 from burstmesh.storage.files import DIRECTORY_MODE
 
 CREATION_ID_FILE_NAME = "creation-id"
@@ -180,7 +180,7 @@ def create_peer_directories(
                 elif is_founding:
                     _approve_first_step(peer_directory, amendments)
                 # Another directory of this key may issue credentials, and revoke them.
-                revoke_all_credentials(peer_directory)
+                (revoke_all_credentials if founders else draw_first_generation)(peer_directory)
                 # A founder that joins again continues its earlier directory, whatever that id was.
                 if not any(founder.has_certificate(member.certificate) for founder in founders):
                     save_creation_id(peer_directory)

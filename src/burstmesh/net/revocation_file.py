@@ -26,7 +26,10 @@ MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
 _RANDOM_BITS = 20
 _MIN_TIMED_GENERATION = 1 << 41
-"""A generation is a Unix time in ns with random low bits. Earlier releases drew a smaller one."""
+"""A generation is a Unix time in ns with random low bits.
+
+The first one of a mesh is smaller, like all that earlier releases drew.
+"""
 _REPLACED_GENERATION_EXPIRY = datetime(9999, 1, 1, tzinfo=UTC)
 """Marks an entry of `expiries` that is no digest, but a generation. Earlier releases ignore it."""
 
@@ -123,6 +126,12 @@ def revoke_all_credentials(
         time_ns = max(int(1e9 * datetime.now(UTC).timestamp()), content.generation)
         content.drop_digests()
         content.replace_generation(time_ns + 1 + secrets.randbits(_RANDOM_BITS))
+
+
+def draw_first_generation(directory: Path) -> None:
+    """Every `revoke_all_credentials` supersedes it, whatever the clock of that machine shows."""
+    with _edit_file(directory, replace_shared_file, ()) as content:
+        content.replace_generation(1 + secrets.randbelow(_MIN_TIMED_GENERATION - 1))
 
 
 def _read_merged_file(directory: Path, copies: Iterable[bytes]) -> _RevocationFile:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
-from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id
+from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id, load_founders_id
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
@@ -37,8 +37,9 @@ class RevocationCopies:
         self.directory = directory
         self.fork_id = load_fork_id(directory / FOUNDERS_FILE_NAME) if fork_id is None else fork_id
         self.ledger_key = f"{get_approver_id(load_own_member(directory))}/revocations"
-        # Another member, or another fork, may have had this path.
-        owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}".encode()).hex()[:32]
+        # Another member, fork or mesh may have had this path.
+        founders_id = load_founders_id(directory / FOUNDERS_FILE_NAME)
+        owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}{founders_id}".encode()).hex()[:32]
         self._file_name, self._real_directory = f"revocations-{owner_id}.json", directory.resolve()
         self._digest_name = get_vote_digest_path(directory).name
 

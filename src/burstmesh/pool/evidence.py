@@ -38,6 +38,7 @@ class Suspicion(msgspec.Struct, frozen=True):
     sibling_names: frozenset[str] = frozenset()
     opponent: Host | None = None
     """If set, the suspect is the peer's machine, and this host has contradicted it."""
+    is_conviction: bool = False
 
 
 def _may_apply(record: Exclusion | Suspicion, host: Host) -> bool:
@@ -52,8 +53,12 @@ class HostEvidence(
     version: Literal[1] = 1
     exclusions: tuple[Exclusion, ...] = ()
     suspicions: tuple[Suspicion, ...] = ()
-    convictions: tuple[Host, ...] = ()
-    """The hosts that have miscomputed, and were not excluded because the pool had no other."""
+    convictions: tuple[Suspicion, ...] = msgspec.field(default=(), name="inactive_suspicions")
+    """The hosts that have miscomputed, and were not excluded because the pool had no other.
+
+    Commit 4aa466f6 drops a file with an unknown field, and reads this one as further suspicions.
+    Those of earlier versions lack `is_conviction`.
+    """
     is_incomplete: bool = False
     """Earlier evidence was unreadable, so every machine begins as a suspect.
 
@@ -69,15 +74,19 @@ class HostEvidence(
     """The host name of each `readmit` by a random id. The name is empty for `--unlisted`."""
     accusations: dict[str, str] = {}
     """The same for the latest accusations. They show which readmissions a copy has made since."""
-    inactive_suspicions: tuple[Suspicion, ...] = ()
     confirmed_domains: tuple[str, ...] = ()
     failure_domains: tuple[str, ...] = ()
-    """Only files of earlier versions fill these three fields."""
+    """Only files of earlier versions fill these two fields."""
 
     def convert_earlier_fields(self) -> "HostEvidence":
-        suspicions = tuple(dict.fromkeys([*self.suspicions, *self.inactive_suspicions]))
-        empty = dict.fromkeys(("inactive_suspicions", "confirmed_domains", "failure_domains"), ())
-        return replace(self, suspicions=suspicions, **empty)
+        inactive = [record for record in self.convictions if not record.is_conviction]
+        return replace(
+            self,
+            suspicions=tuple(dict.fromkeys([*self.suspicions, *inactive])),
+            convictions=tuple(record for record in self.convictions if record.is_conviction),
+            confirmed_domains=(),
+            failure_domains=(),
+        )
 
     def select_accusations(self) -> "HostEvidence":
         """Return the evidence without the fields that change in a healthy pool."""
@@ -136,7 +145,7 @@ class HostEvidence(
         return replace(self._remove_host(name), readmissions=readmissions)
 
     def _list_hosts(self) -> list[Host]:
-        return [*self.list_new_hosts(HostEvidence()), *self.convictions]
+        return [*self.list_new_hosts(HostEvidence()), *(c.host for c in self.convictions)]
 
     def _apply_readmissions(self, other: "HostEvidence") -> "HostEvidence":
         """Apply those that only `other` records, unless it lacks an accusation of that host."""
@@ -152,7 +161,7 @@ class HostEvidence(
             self,
             exclusions=tuple(e for e in self.exclusions if e.host.name != name),
             suspicions=tuple(s for s in self.suspicions if s.host.name != name),
-            convictions=tuple(h for h in self.convictions if h.failure_domain not in domains),
+            convictions=tuple(c for c in self.convictions if c.host.failure_domain not in domains),
         )
 
 
@@ -256,12 +265,14 @@ class EvidenceLedger:
 
     def add_conviction(self, suspicion: Suspicion) -> None:
         """One write saves the conviction and `suspicion`. Only a readmission ends the former."""
-        convictions = dict.fromkeys([*self.evidence.convictions, suspicion.host])
+        convictions = dict.fromkeys(
+            [*self.evidence.convictions, replace(suspicion, is_conviction=True)]
+        )
         self.evidence = replace(self.evidence, convictions=tuple(convictions))
         self.add_suspicions([suspicion])
 
     def is_convicted(self, host: Host) -> bool:
-        return any(h.failure_domain == host.failure_domain for h in self.evidence.convictions)
+        return any(c.host.failure_domain == host.failure_domain for c in self.evidence.convictions)
 
     def add_confirmation(self, worker: Worker, ready: Collection[Worker]) -> None:
         """A suspicion ends with the last of its machines among `ready`.
