@@ -17,12 +17,13 @@ from burstmesh.net.frames import encode_credential_update
 from burstmesh.net.identity import (
     get_certificate_expiry,
     issue_worker_token,
+    load_member_credential,
     renew_worker_certificate,
     save_member_credential,
 )
 from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
 from tests.support.links import wait_until
-from tests.support.runs import run_cli
+from tests.support.runs import run_cli, write_run
 
 
 def issue_credential(lifetime_s=600, generation=0, **options):
@@ -228,3 +229,17 @@ def test_credential_of_another_pool_is_not_revoked(tmp_path):
     (path := tmp_path / "credential").write_text(issue_worker_token(CREDENTIALS["b"], "pilot"))
     result = run_cli("credential", tmp_path, "--revoke", path, expected_status=2)
     assert "not a credential for the pool of a" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("fork_id", "generation_offset"), [("", 0), ("", 1), ("0123456789abcdef", 0)]
+)
+def test_revoking_a_credential_of_another_directory_warns(tmp_path, fork_id, generation_offset):
+    run_cli("init", write_run(tmp_path), "--dir", tmp_path, "--peer", "a")
+    member = load_member_credential(directory := tmp_path / "a")
+    generation = revocation_file.load_revocations(directory).generation + generation_offset
+    token = issue_worker_token(member, "pilot", 600, generation, fork_id=fork_id)
+    (path := tmp_path / "credential").write_text(token)
+    result = run_cli("credential", directory, "--revoke", path)
+    assert ("revoke it there too" in result.stderr) == bool(fork_id or generation_offset)
+    assert len(revocation_file.load_revocations(directory).digests) == 1

@@ -1,6 +1,7 @@
 """The `credential` command."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -35,14 +36,10 @@ def manage_credentials(
 ) -> None:
     """Issue or revoke credentials with which `burstmesh worker` can join this peer's pool only."""
     from burstmesh.config.peer import LISTEN_ADVICE, is_peer_directory, load_peer_config
-    from burstmesh.directory.approval_files import load_ledger
     from burstmesh.durable_files import replace_file
-    from burstmesh.net import revocation_file
     from burstmesh.net.identity import issue_worker_token, load_member_credential
     from burstmesh.peer.control.client import submit_request
     from burstmesh.peer.control.requests import RevokeCredentials
-    from burstmesh.peer.directory_owner import find_other_owner
-    from burstmesh.peer.revocation_copies import RevocationCopies
 
     if not (output or revoke or revoke_all):
         raise InputError("give --output, --revoke or --revoke-all")
@@ -55,13 +52,13 @@ def manage_credentials(
             raise InputError(f"--revoke {revoke} is not a credential for the pool of {member.name}")
         submit_request(peer_directory, RevokeCredentials(credential))
         print(f"{revoke}: revoked in the pool of {member.name}")
+        with suppress(InputError):  # The revocation is recorded either way.
+            _warn_of_other_issuer(peer_directory, revoke, credential)
     if revoke_all:
         submit_request(peer_directory, RevokeCredentials(None))
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
-        ledger, owner_id = load_ledger(peer_directory), find_other_owner(peer_directory)
-        copies = RevocationCopies(peer_directory).list_copies(ledger, owner_id)
-        generation = revocation_file.load_revocations(peer_directory, copies=copies).generation
+        generation = _load_generation(peer_directory)
         fork_id = load_fork_id(peer_directory / FOUNDERS_FILE_NAME)
         lifetime_s = lifetime_hours * 3600
         token = issue_worker_token(member, "pilot", lifetime_s, generation, renew, fork_id)
@@ -70,6 +67,32 @@ def manage_credentials(
         print(f"{output}: valid in the pool of {member.name} for {lifetime_hours:g} hours{suffix}")
         if is_peer_directory(peer_directory) and not load_peer_config(peer_directory).listen:
             print(f"warning: {LISTEN_ADVICE}", file=sys.stderr)
+
+
+def _load_generation(peer_directory: Path) -> int:
+    from burstmesh.directory.approval_files import load_ledger
+    from burstmesh.net import revocation_file
+    from burstmesh.peer.directory_owner import find_other_owner
+    from burstmesh.peer.revocation_copies import RevocationCopies
+
+    ledger, owner_id = load_ledger(peer_directory), find_other_owner(peer_directory)
+    copies = RevocationCopies(peer_directory).list_copies(ledger, owner_id)
+    return revocation_file.load_revocations(peer_directory, copies=copies).generation
+
+
+def _warn_of_other_issuer(peer_directory: Path, path: Path, credential: "Credential") -> None:
+    from burstmesh.net.credential import get_fork_label
+    from burstmesh.net.identity import get_revocation_attributes
+
+    subject = get_revocation_attributes(credential.certificate)
+    label = get_fork_label(load_fork_id(peer_directory / FOUNDERS_FILE_NAME))
+    is_current = int(subject.get("generationQualifier", 0)) == _load_generation(peer_directory)
+    if not is_current or subject.get("organizationalUnitName", label) != label:
+        print(
+            f"warning: {path} is not a current credential of {peer_directory}. If a fork or "
+            "another directory with the same key issued it, revoke it there too",
+            file=sys.stderr,
+        )
 
 
 def _read_credential(option: str, path: Path) -> "Credential | None":
