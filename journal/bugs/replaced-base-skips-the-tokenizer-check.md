@@ -4,6 +4,6 @@
 - **Symptom.** After `--until-step 0` and a change of `model.init_from`, `local` and `reference` fine-tuned on the ids of another tokenizer.
 - **Cause.** The sources were compared with the base only in a new directory, but an identity without steps is replaced.
 - **Fix.** A start that replaces the initial weights of such an identity compares the sources again, except those that an amendment drops.
-- **Not covered.** By the code, an edit of a peer's run.toml between `init` and its first start is still not compared. That was not run.
+- **Not covered.** An edit of a peer's run.toml before its first start is [another bug](base-edited-after-init-skips-the-tokenizer-check.md).
 - **Cost.** One more read of the identity at each start with `init_from`.
 - **Test.** tests/model/test_replaced_base.py.

@@ -87,6 +87,29 @@ def check_sources(
         check_adapter_is_absent(base, needs_listing=True)
 
 
+def check_base_tokenizer(base: str, files: Sequence[File]) -> None:
+    """Compare `base` with the prepared corpora of `files`, if their tokenizers can be loaded."""
+    try:
+        tokenizers = _load_corpus_tokenizers(files)
+        loaded = _load_configured_tokenizer(base, needs_listing=False) if tokenizers else None
+    except InputError:  # Training needs no tokenizer.
+        return
+    for name, tokenizer in tokenizers.items():
+        if isinstance(loaded, Tokenizer):
+            difference = describe_tokenizer_difference(tokenizer, loaded)
+        else:
+            difference = describe_vocabulary_difference(tokenizer, loaded) if loaded else None
+        if difference:
+            raise _create_tokenizer_error(name, f"model.init_from = {base!r}", difference)
+
+
+def _create_tokenizer_error(name: str, other_name: str, difference: str) -> InputError:
+    return InputError(
+        f"{name} and {other_name} have different tokenizers: {difference}; "
+        "prepare the corpus with the model's tokenizer"
+    )
+
+
 def check_llmc_versions(manifest: Manifest) -> None:
     """The version in an llm.c header names the tokenizer, but other tools use it as a width."""
     entries = [entry for entry in manifest.entries if entry.array.format == "llm.c"]
@@ -192,10 +215,7 @@ def _check_tokenizers(
     for name, other_name in pairs:
         difference = describe_difference(name, other_name)
         if difference and not is_existing_difference(name, other_name):
-            raise InputError(
-                f"{name} and {other_name} have different tokenizers: {difference}; "
-                "prepare the corpus with the model's tokenizer"
-            )
+            raise _create_tokenizer_error(name, other_name, difference)
     base_name = f"model.init_from = {run.model.init_from!r}"
     if base_name in configured and not accepted_files:
         _check_added_words(run, base_name, configured[base_name], files)

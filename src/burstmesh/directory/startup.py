@@ -19,14 +19,17 @@ from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
     load_fork_point,
+    load_founders_id,
+    load_founders_signature,
     load_members,
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
-from burstmesh.data.checks import check_sources
+from burstmesh.data.checks import check_base_tokenizer, check_sources
 from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
 from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import load_all_approvals
+from burstmesh.directory.approval_files import load_all_approvals, load_own_member
+from burstmesh.directory.creation import CREATION_ID_FILE_NAME
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.durable_files import copy_directory_permissions
@@ -37,7 +40,7 @@ from burstmesh.mesh.replication.replica import MAX_RESTORE_COUNT
 from burstmesh.model.engines import get_layout
 from burstmesh.model.factory import describe_factory_change, get_factory_fields
 from burstmesh.model.factory_probe import check_factory_is_reproducible, check_initial_weights
-from burstmesh.model.huggingface.provenance import record_provenance
+from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME, record_provenance
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.layout import Layout
 from burstmesh.model.stage import Floats
@@ -140,6 +143,9 @@ def open_run(
     `member_count` is None for a reference run. A peer waits while its disk fails.
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
+    if run.model.init_from and not fork_id and _is_first_start_of_founder(path):
+        files = [file for stream in corpus.streams for file in stream.files]
+        check_base_tokenizer(run.model.init_from, files)  # run.toml may have been edited.
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     _check_replaced_base(run, path, weights_hash)
     identity = RunIdentity(
@@ -174,6 +180,22 @@ def open_run(
         return open_store()
     except (WriteError, ReadError) as error:
         raise InputError(str(error)) from None
+
+
+def _is_first_start_of_founder(path: Path) -> bool:
+    """Return whether `path` has never started since the `init` that checked its new run.
+
+    A joiner's or wiped peer's run may have begun, and an earlier release compared fewer rules.
+    Such a release wrote no `founders_id`, and a founder that joins again has no creation id.
+    """
+    has_started = (path / DATA_DIRECTORY_NAME).exists() or (path / PROVENANCE_FILE_NAME).exists()
+    founders_path = path / FOUNDERS_FILE_NAME
+    if has_started or not (founders_path.exists() and (path / CREATION_ID_FILE_NAME).exists()):
+        return False
+    if not load_founders_id(founders_path) or load_founders_signature(founders_path):
+        return False  # A signature means that the founders have joined by token.
+    certificate = load_own_member(path).certificate
+    return any(founder.has_certificate(certificate) for founder in load_members(founders_path))
 
 
 def _check_replaced_base(run: RunConfig, path: Path, weights_hash: str) -> None:
