@@ -302,7 +302,7 @@ def build_factory(name):
 FACTORIES = type("Factories", (), {name: build_factory(name) for name in BLOCKS | INVALID_BLOCKS})
 
 INACTIVE_BOUND = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the check's pass has no clamping operator"
+    strict=True, raises=pytest.fail.Exception, reason="the check sees no stored result of a clamp"
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore:`torch.nn.utils.weight_norm` is deprecated")
@@ -778,7 +778,9 @@ CLAMPS = {
     "norm": lambda p: p.data[None].renorm_(2, 0, 1000),
     "indexed": lambda p: p.data.masked_fill_(p > 100, 100),
     "conditional": lambda p: p.max() > 100 and p.data.clamp_(max=100),
+    "scaled": lambda p: p.data.mul_((1000 / p.data.norm()).clamp(max=1)),
 }
+INDIRECT_CLAMPS = ("indexed", "conditional", "scaled")
 
 
 def clamp_and_restore(parameter):
@@ -798,7 +800,7 @@ HARMLESS_WRITES = {
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(name, marks=[INACTIVE_BOUND] if name in ("indexed", "conditional") else [])
+        pytest.param(name, marks=[INACTIVE_BOUND] if name in INDIRECT_CLAMPS else [])
         for name in CLAMPS
     ],
 )

@@ -10,7 +10,7 @@ import torch
 from msgspec.structs import replace
 
 from burstmesh.config.loader import load_run_config
-from burstmesh.directory.startup import open_run
+from burstmesh.directory.startup import load_resumed_run, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
@@ -34,6 +34,9 @@ def create_stages(model):
     {statement}
     return [embedding, nn.Linear(8, model.vocab_size)]
 """
+CLAMPING_HOOK = """def clamp_weight(module, inputs):
+        module.weight.data.clamp_(max=9)
+    embedding.register_forward_pre_hook(clamp_weight)"""
 
 
 @pytest.fixture
@@ -83,6 +86,28 @@ def test_stored_run_that_began_with_the_second_result_resumes(tmp_path, write_mo
     write_model(statement)
     assert open_run(run, get_layout(run), path).restored.head.step == 1
     assert (StoredRun(path).restore_state(0).state.weights == 4).sum() == 1000 * 8
+
+
+def test_run_that_version_6_would_refuse_resumes_without_its_identity(tmp_path, write_model):
+    statement = CLAMPING_HOOK
+    path = tmp_path / "reference"
+    run_reference(replace(write_model(statement), numerics_version=5), path, 1, 1)
+    for identity_path in list(path.glob("data/identity*")):
+        identity_path.unlink()
+    with pytest.raises(InputError, match="modifies the parameter"):
+        open_embedding(write_model(statement), tmp_path / "new")
+    assert load_resumed_run(tmp_path / "run.toml", path).numerics_version == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair calls the factory again")
+def test_repair_of_the_initial_weights_stores_the_first_result(tmp_path, write_model):
+    statement, path = "embedding.weight.data *= 2", tmp_path / "reference"
+    run_reference(run := write_model(statement), path, 1, 1)
+    expected = (path / "data" / FILE_NAME).read_bytes()
+    (path / "data" / FILE_NAME).unlink()
+    write_model(statement)
+    open_run(run, get_layout(run), path)
+    assert (path / "data" / FILE_NAME).read_bytes() == expected
 
 
 def test_rounding_error_of_each_call_is_accepted(tmp_path, write_model):

@@ -301,14 +301,20 @@ def load_resumed_run(source: Path, path: Path) -> RunConfig:
         return load_amended_run(source, found[1].run)
     run = load_amended_run(source)
     if fingerprint := find_log_fingerprint(path):
-        corpus = open_stored_corpus(run, path)
+        corpus, errors = open_stored_corpus(run, path), []
         for version in sorted(get_args(NumericsVersion), reverse=True):
             resumed_run = adopt_numerics_version(run, replace(run, numerics_version=version))
             candidate = load_amended_run(source, resumed_run)
-            weights_hash = _hash_initial_weights(candidate, get_layout(candidate), path)[0]
+            try:
+                weights_hash = _hash_initial_weights(candidate, get_layout(candidate), path)[0]
+            except InputError as error:  # An earlier version may accept the model.
+                errors.append(error.with_traceback(None))
+                continue
             fields = _get_identity_fields(candidate, corpus, weights_hash)
             if RunIdentity(fields, candidate).fingerprint == fingerprint:
                 return candidate
+        if errors:
+            raise errors[0]
     return run
 
 

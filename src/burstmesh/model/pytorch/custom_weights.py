@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
+from blake3 import blake3
 from safetensors import SafetensorError, safe_open
 from safetensors.torch import load_model, save_model
 from torch import nn
@@ -28,7 +29,6 @@ from burstmesh.model.pytorch.private_modules import create_private_modules
 from burstmesh.model.stage import Floats
 from burstmesh.model.tensors import read_tensor, write_tensor
 from burstmesh.model.weights_sample import WeightsSample, sample_weights
-from burstmesh.training.state import hash_arrays
 
 logger = logging.getLogger(__name__)
 
@@ -92,7 +92,8 @@ def describe_initial_weights(run: RunConfig) -> tuple[str, WeightsSample, list[f
         layout = CustomModel(run).layout
         with create_private_modules(run) as modules:
             weights = _extract_weights(run, layout, modules, is_strict=False)
-            weights_hash, sample = hash_arrays([weights]).hex(), sample_weights(layout, weights)
+            weights_hash = blake3(weights.data.cast("B")).hexdigest()
+            sample = sample_weights(layout, weights)
             del weights
             logits = sample_logits(run, modules)
     return weights_hash, sample, logits
