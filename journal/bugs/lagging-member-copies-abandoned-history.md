@@ -1,24 +1,51 @@
-# A lagging member copied an abandoned history (open after a change of members)
+# A lagging member copies an abandoned history (open)
 
 - **Found by** an independent tester (a model).
 - **Symptom:** a mesh of three returned to its backups, and two members committed other steps. One of them then restored a backup of the abandoned history.
   The third copied that history from it, and the peer with the committed steps exited with status 2.
-- **Cause:** the lagging member's head is in the common prefix, so it contradicts neither. A catch-up took any member's records as committed.
-- **Fix:** `mesh/replication/head_comparison.py`. A peer that distrusts its disk serves no records until a recovery quorum shares its history.
-  That quorum intersects every majority, so it includes a member with the committed steps. A recovery reply of a contradicting member does not count.
-  Only the longer log can compare two heads, so heartbeats carry that result to a member that is not ready. The vote state keeps the confirmation over a mere restart.
-- **Failed attempts:**
-  - Serving nothing until the recovery. The stale peer recovered from the others, since recovery compared only step numbers, and then served its history.
-  - Keeping the confirmation in memory. A new member that restarted before its recovery was stored then served nothing, which an existing test showed.
-  - Withholding from every member. Of 150 simulated meshes that were restored from backups of different ages, 9 more stalled. The holder's quorum
-    included members that link to it only after they have fetched a change of members, which only it could serve.
-- **Still open:** so a peer that nobody contradicts serves its log while a connected member lacks its last change of members, and that member can copy an abandoned history.
-  By reasoning, not tested: a member that has only voted for the first new step contradicts nothing, and a peer that is no member in its own history serves at once.
-- **Cost:** after a restore or reboot, a lagging member copies nothing from that peer until the peer's quorum is connected. Without that quorum the peer cannot vote either.
-  If a contradicting member is needed for a recovery, the recovery waits until its `data/` has been moved away.
-  A heartbeat has one more byte, and an entry for each member that is not ready. A recovering peer reads its log once for each new head of a member behind it.
-- **Measured:** 400 simulated meshes that began with 2 to 5 members, most with changes of members, all restored from random backups or wiped, and started within 3 s.
-  Each ran with and without the withholding, and all had the same outcome in both: 303 resumed, a median of 0 s and at most 5 s later.
-  In both, 92 stalled wholly or partly within 40 s, and 5 found a split history. Those were not diagnosed; no operator copied a later `members.toml` in them.
-- **Tests:** `tests/simulator/test_abandoned_histories.py`, and with real processes `test_lagging_member_follows_the_committed_history_beside_an_abandoned_one`.
-  `test_lagging_member_copies_no_abandoned_history_with_a_change_of_members` is expected to fail.
+  [A silent form](abandoned-history-replaces-voted-step.md) replaces a reported step.
+- **Cause:** the lagging member's head is in the common prefix, so it contradicts neither. A catch-up takes any member's records as committed.
+- **Test:** `test_lagging_member_copies_no_abandoned_history` is expected to fail.
+
+## Failed attempts
+
+| Attempt | Why it failed |
+|---|---|
+| A peer serves nothing until it has recovered | Recovery compares only step numbers. The stale peer recovered from the others, and then served its history |
+| A peer that distrusts its disk serves nothing until a recovery quorum shares its history, and a contradicting member's recovery reply does not count (89157b98) | Of 150 simulated meshes that were restored from backups of different ages, 9 more stalled. The holder's quorum included members that link to it only after they have fetched a change of members, which only it could serve |
+| The same, but a member that lacks a change of members is served at once (77aaddd2, tested in 50489c63) | It fixed the reported case, in 30 simulated variants and on real processes. A second independent tester (a model) then found two regressions, so bace7c00 undid all three commits |
+
+The confirmation had to be in the vote state: kept in memory, it left a new member that restarted before its recovery serving nothing.
+
+The regressions each appeared in 2 of 2 runs on real processes:
+
+- [One cut link of the member with the longest log stalled every recovery](withheld-log-stalls-recovery-on-cut-link.md).
+- [After a reboot of the healthy member, `status` presented the abandoned history as the newest](withheld-logs-hide-contradiction.md).
+
+Both stalls named no cause, and the first needs only ordinary faults. The old bug needs a restore of an abandoned backup, and the attempt left two ways to it:
+a lagging member that lacks a change of members, and the silent form.
+
+## The 400 simulated restores
+
+Each mesh began with 2 to 5 members, most had changes of members, and all members were restored from random backups or wiped, and started within 3 s.
+With and without the withholding, every mesh had the same outcome: 303 resumed, 92 stalled wholly or partly within 40 s, and 5 found a split history.
+With it, they resumed a median of 0 s and at most 5 s later. The tester repeated the sweep at 50489c63, and classified the 97 by their statuses and backups:
+
+| Count | Case | Verdict |
+|---|---|---|
+| 42 | A `members.toml` has a change after the end of every log | A deliberate refusal to vote. On real processes it stalls, and `fork` from the backup's step trains. [Now documented](../../docs/operations.md#restore-a-backup); with only `data/` restored, no message names that remedy |
+| 29 | After `replace`, a peer does not start | The harness restored the old `members.toml`, but kept the new key |
+| 11 | A member that was removed after the backups is needed | A documented limit: fork with other members |
+| 10 | Old `members.toml` files lack a member's new key, address or admission | Documented, or the harness kept a new address. Judged by status only |
+| 5 | A split history | In the two examined, all old members returned to before a join and decided that step again, while the joiner had a later backup. That exceeds the tolerated bad disks |
+
+The attempt's simulator tests detected 5 of the tester's 9 mutations of it. Other test files were not run against them.
+
+## Untried designs
+
+These are the tester's, and none was built:
+
+- The requester decides. It takes a holder's records once its own recovery quorum contradicts none of them, and relays the others' heads to the holder for that comparison.
+- Every peer with an unconfirmed log names a contradiction in `status`, and the docs say how the labs choose the history to keep.
+- Heartbeats report the accepted record's ballot and hash. A member whose vote differs from an unconfirmed log does not confirm it, and the ready majority decides that step.
+  A vote that lost also differs, so a difference alone must end no peer.

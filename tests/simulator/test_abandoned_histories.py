@@ -2,6 +2,9 @@
 
 from unittest.mock import Mock
 
+import pytest
+
+from burstmesh.errors import InputError
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_retrained_steps import commit_amendment
 from tests.support.mesh_simulation import start_simulation
@@ -35,3 +38,17 @@ def test_abandoned_change_of_members_ends_no_peer_of_the_majority():
     simulation.world.run_until(lambda: False, 10)
     assert stale.node.membership.step > healthy.committed_step
     assert stale.node.list_unresolved_contradictions() == [healthy.name]
+
+
+def test_lagging_member_follows_a_rebooted_member_that_starts_before_the_stale_one():
+    simulation, (healthy, lagging, stale) = restore_abandoned_history(has_lagging_member=True)
+    healthy.stop(loses_power=True)
+    healthy.start()
+    lagging.start()
+    step = len(simulation.checker.records)
+    assert simulation.world.run_until(lambda: lagging.committed_step == step, 10)
+    assert healthy.node.consensus.is_recovering
+    stale.start()
+    with pytest.raises(InputError, match="contradicts the log"):
+        simulation.world.run_until(lambda: False, 10)
+    assert simulation.world.current_process is stale.process
