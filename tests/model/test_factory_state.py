@@ -3,6 +3,7 @@
 import contextlib
 import importlib
 import sys
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -16,7 +17,8 @@ from burstmesh.model.engines import get_layout
 from burstmesh.model.initial_weights import create_initial_weights
 from burstmesh.model.pytorch.custom_weights import export_custom_model
 from burstmesh.model.reloads import detect_reloads
-from burstmesh.model.tensors import read_tensor
+from burstmesh.model.tensors import read_tensor, write_tensor
+from burstmesh.model.weights_sample import are_samples_close, sample_weights
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.initial_weights_file import FILE_NAME
 from burstmesh.storage.reader import StoredRun
@@ -108,6 +110,20 @@ def test_repair_of_the_initial_weights_stores_the_first_result(tmp_path, write_m
     write_model(statement)
     open_run(run, get_layout(run), path)
     assert (path / "data" / FILE_NAME).read_bytes() == expected
+
+
+def test_sample_of_a_wide_row_needs_less_memory_than_that_row(write_model):
+    layout = get_layout(write_model("embedding.table = nn.Parameter(torch.ones(1, 1 << 22))"))
+    weights = np.ones(layout.size, np.float32)
+    tracemalloc.start()
+    expected = sample_weights(layout, weights)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak_bytes < 4 << 22
+    table = read_tensor(layout, weights, "0.table").copy()
+    table[0, -1] = 100
+    write_tensor(layout, weights, "0.table", table)
+    assert not are_samples_close(expected, sample_weights(layout, weights))
 
 
 def test_rounding_error_of_each_call_is_accepted(tmp_path, write_model):

@@ -359,3 +359,29 @@ def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once()
     assert not lab.finish_run()
     assert lab.step in retracted_steps
     assert len(retracted_steps) == len(set(retracted_steps))
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_withdrawal_exceeds_the_pending_one_of_the_previous_process(is_restored):
+    lab = FaultyLab(2, is_leader=False)
+    for peer in (lab.peer, lab.leader):
+        holds = peer.node.steps.get_step(lab.step).holds
+        assert lab.peer.name not in dict(holds.known.contributor_ids)
+        holds.merge_withdrawals(frozenset([(lab.peer.name, 1 << 50)]))
+    step = lab.leader.node.steps.get_step(lab.step)
+    disk = lab.wait_for_early_work()
+    names = (lab.peer.name, lab.leader.name)
+    lab.simulation.network.cuts["test"] = {names, names[::-1]}
+    backup = lab.peer.approvals, lab.peer.host_evidence
+    lab.accuse_host(is_verdict=True)
+    lab.wait_until(lambda: lab.peer.pool.manager.ledger.is_saved)
+    lab.peer.stop(loses_power=is_restored)
+    if is_restored:
+        lab.peer.approvals, lab.peer.host_evidence = backup
+    lab.peer.start()
+    del lab.simulation.network.cuts["test"]
+    assert not step.epoch and step.is_complete
+    lab.wait_until(lambda: step.epoch or step.is_committed)
+    assert step.epoch > 1 << 50
+    disk.heal()
+    lab.finish_run()
