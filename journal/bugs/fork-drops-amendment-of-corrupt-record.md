@@ -4,14 +4,35 @@
 - **Symptom:** one bit flipped in a member's last record, which had committed an amendment. A fork from an earlier step named no damage,
   and trained that step with the earlier learning rate.
 - **Cause:** `fork` approved the list of the shortened log. It is the rescue for such a log, so it had no check for a lost end.
-- **Fix:** with a lost end, `fork` logs a warning, and takes the list from the lab's accepted record if that is later than the log.
-  If the directory holds an unwithdrawn approval of yet another list that a lost step could have committed, or its approvals are corrupt, the fork approves
-  no list. Its first step then waits for `amend`, or for a majority of other labs.
+- **Fix:** the fork has the log's list, and `fork` warns of a lost end. It approves no list if the lab's vote for a later step has another one.
+  With a lost end and no vote after the last step known to be committed, an unwithdrawn approval of another list, or corrupt approvals,
+  have the same effect. The first step then waits for `amend`, or for a majority of other labs.
 - **Rejected:** a refusal, which blocks the rescue; and approving no list after every lost end, which adds a command to runs without amendments.
-- **Limits:** the accepted record may not have been chosen, but a majority had approved its list. An intact, older backup shows no lost end.
+- **Limits:** an intact, older backup shows no lost end.
 - **Open:** a directory that has neither the vote nor an unwithdrawn approval only gets the warning:
   `test_fork_repeats_an_amendment_whose_record_vote_and_approval_are_lost` is expected to fail.
 - **Failed attempt:** counting withdrawn approvals made the fork wait that a lone member's error advises
   (`test_member_without_a_record_names_a_fork_that_works`).
-- **Cost:** `fork` reads the log once more for each peer.
-- **Tests:** the three `test_fork_*` in `tests/peer/test_damaged_log_amendments.py`.
+- **Cost:** `fork` reads the log once more for each peer. A lab whose peer stopped or stalled between its vote for a changed list and
+  the commit must run `amend` on its fork even with an intact log, since that directory looks like one with a truncated record.
+- **Tests:** the `test_fork_*` in `tests/peer/test_damaged_log_amendments.py`.
+
+An independent tester (a model) found three defects in the first fix, af90246b. The rule above corrects them.
+
+## `fork` applied an amendment that the parent never committed
+
+- **Symptom:** only one lab had voted for an amendment, which was then withdrawn. After a bit flipped in its log, its fork trained with it.
+- **Cause:** with a lost end, `fork` approved the vote's list, although a vote is no commit.
+- **Test:** `test_fork_approves_no_list_if_a_later_vote_has_another[0]`. It replaces a test that expected that approval, and compares the same checksum.
+
+## `fork` omitted the amendment of a truncated record without a warning
+
+- **Symptom:** the log lost its last 40 bytes, and the fork trained that step with the earlier learning rate.
+- **Cause:** a short last entry counts as an unfinished append, and `fork` used the vote only with a known defect.
+- **Test:** `test_fork_approves_no_list_if_a_later_vote_has_another[40]`.
+
+## One lab's proposal made the forks of live backups wait
+
+- **Symptom:** with a proposal that nobody had joined, no fork of a backup whose votes were newer than its log approved a list.
+- **Cause:** any approval counted, although a later vote showed that no lost step had committed it.
+- **Test:** `test_fork_ignores_an_approval_that_a_later_vote_lacks`.

@@ -1,5 +1,6 @@
 """No command takes the amendments of a log that has lost its end for the committed ones."""
 
+import os
 import shutil
 
 import pytest
@@ -16,7 +17,7 @@ from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.fork_tag import IDENTITY_NAMES
 from burstmesh.storage.log_entries import scan_entries
-from burstmesh.storage.reader import read_steps
+from burstmesh.storage.reader import find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.support.meshes import run_peers, wait_until
@@ -88,14 +89,36 @@ def remove_votes(directory):
         (directory / "data" / name).unlink()
 
 
-def test_fork_takes_the_amendment_of_a_corrupt_record_from_the_vote(tmp_path):
+@pytest.mark.parametrize("truncated_bytes", [0, 40])
+def test_fork_approves_no_list_if_a_later_vote_has_another(tmp_path, truncated_bytes):
+    """The truncated log looks like that of a lab whose voted step was never chosen."""
     directory = create_corrupt_parent(tmp_path)
+    os.truncate(path := directory / "data/log", path.stat().st_size - truncated_bytes)
+    assert bool(find_lost_log_end(directory)) == (not truncated_bytes)
     expected_step = read_steps(tmp_path / "mesh/peer-1")[-1]
     output = fork_parent(directory, fork := tmp_path / "fork")
-    assert len(load_amendment_approval(fork).amendments) == 1
-    assert "corrupt after step 3" in output
+    assert load_amendment_approval(fork) is None
+    assert "[[amendments]]" not in (fork / "run.toml").read_text()
+    assert ("corrupt after step 3" in output) == (not truncated_bytes)
+    with open(fork / "run.toml", "a") as file:
+        file.write(output[output.index("\n[[amendments]]") :])
+    run_cli("amend", fork)
     with run_peers([LocalPeer(fork, [], ["--workers", "1"])], until_step=4):
         assert read_steps(fork)[-1].checksum == expected_step.checksum
+
+
+def test_fork_ignores_an_approval_that_a_later_vote_lacks(tmp_path):
+    peers = create_mesh(tmp_path, [1, 0]).peers
+    with run_peers(peers, until_step=3):
+        pass
+    approve_rate(peers[0], 1000)
+    backup = shutil.copytree(directory := peers[0].directory, tmp_path / "backup")
+    with run_peers(peers, until_step=6):
+        pass
+    for name in VOTE_FILE_NAMES:
+        shutil.copy(directory / "data" / name, backup / "data")
+    assert "ends at step 3" in run_cli("fork", backup, "--step=3", "--dir", tmp_path / "f").stderr
+    assert load_amendment_approval(tmp_path / "f").amendments == ()
 
 
 @pytest.mark.parametrize("has_corrupt_approvals", [False, True])

@@ -512,36 +512,48 @@ def _write_peer_files(
 
 
 def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
-    """Return the parent's list, and whether a lost record may have committed an approved change."""
+    """Return the latest list known to be committed, and whether a later step may have another."""
+    votes = read_stored_vote_state(stored.view)  # Before the log, which a running peer extends.
     history = read_amendment_history(stored.path)
     ending_list = read_ending_list(stored.path, history)
     step, amendments = history.step, history.amendments if ending_list is None else ending_list
-    if not (defect := find_lost_log_end(stored.path)):
+    vote = votes.accepted[1] if votes.accepted and votes.accepted[1].step > step else None
+    if defect := find_lost_log_end(stored.path):
+        logger.warning(
+            "%s: %s. The fork has the amendments of step %d, and lacks any of a later step, so "
+            "compare its run.toml with the parent's",
+            stored.path,
+            defect,
+            step,
+        )
+    if vote and not is_equivalent(vote.amendments, amendments):
+        cause = (
+            f"this lab has voted for step {vote.step} with another list, which may or may not "
+            f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
+        )
+    elif defect and not (vote and vote.step > votes.committed_step):
+        with contextlib.suppress(InputError):  # The approvals may be corrupt too.
+            if not any(
+                not approval.is_withdrawn
+                and (approval.base_step is None or approval.base_step >= max(history.changes))
+                and not is_equivalent(approval.amendments, amendments)
+                and not find_past_change(amendments, approval.amendments, step)
+                for approval in load_all_approvals(stored.path).amendments.values()
+            ):
+                return amendments, False
+        cause = "a lost step may have committed another list that a lab has approved"
+    else:
         return amendments, False
-    origin = f"step {step}"
-    if (accepted := read_stored_vote_state(stored.view).accepted) and accepted[1].step > step:
-        step, amendments = accepted[1].step, accepted[1].amendments
-        origin = f"this lab's vote for step {step}"
-    is_uncertain = True
-    with contextlib.suppress(InputError):  # The approvals may be corrupt too.
-        is_uncertain = any(
-            not approval.is_withdrawn
-            and (approval.base_step is None or approval.base_step >= max(history.changes))
-            and not is_equivalent(approval.amendments, amendments)
-            and not find_past_change(amendments, approval.amendments, step)
-            for approval in load_all_approvals(stored.path).amendments.values()
-        )
-    consequence = "it lacks any of a later step, so compare its run.toml with the parent's"
-    if is_uncertain:
-        consequence = (
-            "a lost step may have committed another list that a lab has approved, so this lab "
-            "approves none, and the fork's first step waits. Compare the fork's run.toml with the "
-            "parent's and the other labs', and then run `burstmesh amend` on the fork"
-        )
     logger.warning(
-        "%s: %s. The fork has the amendments of %s; %s", stored.path, defect, origin, consequence
+        "%s: this lab approves no list of amendments for the fork, whose first step therefore "
+        "waits. Its run.toml has the list of step %d. Compare that with another member's "
+        "`burstmesh amend --list`, edit it if necessary, and run `burstmesh amend` on the fork. "
+        "Cause: %s",
+        stored.path,
+        step,
+        cause,
     )
-    return amendments, is_uncertain
+    return amendments, True
 
 
 def _select_listen_address(source: Path, config: PeerConfig, address: str) -> str:
