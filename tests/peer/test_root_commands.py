@@ -1,5 +1,6 @@
 """Root's commands on another user's stopped peer use that user's files in /dev/shm."""
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -7,10 +8,18 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.cli.commands.members import _find_joined_lab
+from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_member_approval
 from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
-from burstmesh.directory.invitations import load_invitations
+from burstmesh.directory.invitations import (
+    INVITATIONS_FILE_NAME,
+    Redemption,
+    format_invitations,
+    load_invitations,
+)
 from burstmesh.peer import token_markers
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.peer.startup_checks import load_merged_revocations
@@ -81,6 +90,64 @@ def test_token_and_approval_have_the_markers_of_the_owner(directory, owner_id):
         assert not token_markers.is_latest_approval(directory, approval)
     call_command("credential", directory, "--revoke-all")
     assert {path.lstat().st_uid for path in get_user_directory(owner_id).rglob("*")} == {owner_id}
+
+
+def redeem_token(directory, owner_id):
+    """Change the owner's markers as its peer does at a `join`. Return the used invitation."""
+    member = replace(load_members(directory / "members.toml")[0], name="d")
+    redemption = Redemption(member=member, proof_digest="0" * 64)
+    invitation = replace(load_invitations(directory)["d"], redemption=redemption)
+    with switch_user(owner_id, []):
+        token_markers.remove_marker(invitation)
+        token_markers.create_marker(invitation)
+    return invitation
+
+
+def test_withdrawal_supersedes_the_approval_of_a_join_after_the_backup(directory, owner_id):
+    call_command("invite", directory, "d")
+    call_command("members", "remove", directory, "c")
+    approval = load_member_approval(directory)
+    redeem_token(directory, owner_id)
+    with switch_user(owner_id, []):
+        later_approval = replace(approval, sequence=approval.sequence + 1)
+        token_markers.mark_latest_approval(directory, later_approval)
+    output = run_cli("invite", directory, "d", "--withdraw").stdout
+    assert load_member_approval(directory).is_withdrawn
+    assert "is from a backup, repeat this command" in output
+
+
+@pytest.mark.parametrize("is_root_peer", [False, True])
+def test_invite_keeps_the_latest_approval_of_either_user(directory, owner_id, is_root_peer):
+    call_command("members", "remove", directory, "c")
+    approval = load_member_approval(directory)
+    token_markers.mark_latest_approval(directory, replace(approval, sequence=1), owner_id)
+    with contextlib.nullcontext() if is_root_peer else switch_user(owner_id, []):
+        token_markers.mark_latest_approval(directory, approval)
+    call_command("invite", directory, "d")
+    assert load_member_approval(directory) == approval
+
+
+def test_members_add_finds_the_key_in_the_marker_of_the_owner(directory, owner_id):
+    call_command("invite", directory, "d")
+    invitation = redeem_token(directory, owner_id)
+    (directory / INVITATIONS_FILE_NAME).write_bytes(format_invitations({"d": invitation}))
+    assert _find_joined_lab(directory, "d") == invitation.redemption.member
+
+
+def test_resume_restores_the_deleted_marker_of_the_owner(directory, owner_id):
+    call_command("invite", directory, "d")
+    shutil.rmtree(get_user_directory(owner_id))
+    call_command("invite", directory, "--resume")
+    with switch_user(owner_id, []):
+        assert not token_markers.is_suspended(load_invitations(directory)["d"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running peer changes no user id")
+def test_join_at_a_peer_of_root_ends_the_marker_of_the_owner(directory, owner_id):
+    call_command("invite", directory, "d")
+    redeem_token(directory, 0)
+    with switch_user(owner_id, []):
+        assert not token_markers.is_unused(load_invitations(directory)["d"])
 
 
 def test_root_writes_nothing_through_a_link_of_the_owner(directory, owner_id):

@@ -75,13 +75,19 @@ def _replace_approval_link(link_name: str, approval: MemberApproval) -> None:
         link.symlink_to(str(approval.sequence))
 
 
-def is_latest_approval(peer_directory: Path, approval: MemberApproval) -> bool:
+def is_latest_approval(
+    peer_directory: Path, approval: MemberApproval, owner_id: int | None = None
+) -> bool:
     """Return False if the lab may have decided again after a backup of `approval`."""
-    with contextlib.suppress(OSError):
+    read_sequence = partial(_read_approval_sequence, _get_link_name(peer_directory, ""))
+    return max(call_for_users(read_sequence, owner_id)) == approval.sequence
+
+
+def _read_approval_sequence(link_name: str) -> int:
+    with contextlib.suppress(OSError, ValueError):
         if get_user_directory().lstat().st_uid == os.geteuid():
-            link = _get_approval_link(_get_link_name(peer_directory, ""))
-            return os.readlink(link) == str(approval.sequence)
-    return False
+            return int(os.readlink(_get_approval_link(link_name)))
+    return -1
 
 
 def mark_staged_upgrade(peer_directory: Path, upgrades: UpgradeFile) -> None:
@@ -137,9 +143,13 @@ def is_suspended(invitation: Invitation) -> bool:
     return not (_has_marker(invitation) or (invitation.is_expired and not invitation.redemption))
 
 
-def is_unused(invitation: Invitation) -> bool:
-    """Return False also if a key may have used the token after a backup of `invitation`."""
-    return not invitation.redemption and _has_marker(invitation)
+def is_unused(invitation: Invitation, owner_id: int | None = None) -> bool:
+    """Return False also if a key may have used the token after a backup of `invitation`.
+
+    A running peer removes only its own user's marker, so both users must still have it.
+    """
+    has_marker = partial(_has_marker, invitation)
+    return not invitation.redemption and all(call_for_users(has_marker, owner_id))
 
 
 def get_directory_inode() -> int | None:

@@ -76,13 +76,14 @@ def _confirm_token_end(directory: Path, name: str, is_replaced: bool) -> Iterato
     from burstmesh.directory.invitations import accepts_founders, load_invitations
     from burstmesh.peer.control.requests import adds_member, describe_late_withdrawal
     from burstmesh.peer.control.store import DecisionStore
+    from burstmesh.peer.directory_owner import find_other_owner
     from burstmesh.peer.token_markers import is_unused
 
     earlier_approval, invitation = (
         load_member_approval(directory),
         load_invitations(directory).get(name),
     )
-    was_unused = not invitation or is_unused(invitation)
+    was_unused = not invitation or is_unused(invitation, find_other_owner(directory))
     members = () if accepts_founders(directory) else DecisionStore(directory).get_membership()[1]
     yield
     if any(member.name == name for member in members):

@@ -125,6 +125,7 @@ def _find_joined_lab(peer_directory: Path, name: str) -> Member:
     from burstmesh.directory.invitations import load_invitations
     from burstmesh.directory.members import is_removed_member
     from burstmesh.directory.pending_changes import read_pending_changes
+    from burstmesh.peer.directory_owner import call_for_users, find_other_owner
     from burstmesh.peer.token_markers import is_suspended
 
     approvals = [change.approval for change in read_pending_changes(peer_directory).changes]
@@ -134,7 +135,7 @@ def _find_joined_lab(peer_directory: Path, name: str) -> Member:
     guest = invitation.redemption.member if invitation and invitation.redemption else None
     if invitation and not (guest and is_removed_member(peer_directory, guest.certificate)):
         # The key of a pending change may be that of a token which this lab has replaced.
-        if is_suspended(invitation):
+        if all(call_for_users(lambda: is_suspended(invitation), find_other_owner(peer_directory))):
             raise InputError(
                 f"this lab's token for {name} is suspended until `burstmesh invite --resume`; or "
                 "see `burstmesh amend --pending`, or give --certificate"

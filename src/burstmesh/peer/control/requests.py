@@ -190,12 +190,14 @@ class SaveInvitation(Request, frozen=True):
             raise InputError(describe_late_withdrawal(self.name))
         approval = store.get_approvals().get_decisions(load_own_member(store.directory))[1]
         may_lack_approval = not (is_founding or store.has_current_approvals()) and (
-            not is_unused(previous) if previous else self.invitation
+            not is_unused(previous, store.owner_id) if previous else self.invitation
         )
         withdrawal = None
         if approval and not approval.is_withdrawn and approval.membership_step >= step:
             # Only a withdrawal can supersede: the approval in a backup may have ended since.
-            is_latest = store.is_recovered() or is_latest_approval(store.directory, approval)
+            is_latest = store.is_recovered() or is_latest_approval(
+                store.directory, approval, store.owner_id
+            )
             if adds_member(approval, members, self.name) or (may_lack_approval and not is_latest):
                 withdrawal = replace(approval, is_withdrawn=True)
         elif may_lack_approval:
@@ -228,7 +230,10 @@ class ResumeInvitations(Request, frozen=True):
 
     def apply_to(self, store: DecisionStore) -> None:
         items = load_invitations(store.directory).items()
-        suspended = [i for name, i in items if self.name in (name, None) and is_suspended(i)]
+        named = [invitation for name, invitation in items if self.name in (name, None)]
+        suspended = [
+            i for i in named if any(call_for_users(partial(is_suspended, i), store.owner_id))
+        ]
         if not suspended:
             suffix = f" for {self.name!r}" if self.name else ""
             raise InputError(f"{store.directory} has no suspended token{suffix}")
