@@ -18,3 +18,12 @@
 - **Limits:** it stays an estimate. The ratio is extrapolated above width 768, and is about 8% too low for the first row's gradients of 0.1 MB.
 - **Cost:** `doctor` asks for more space. For GPT-2 medium with Muon, the delay and 512 sequences, `plan` prints 57.7 GiB instead of 53.1. No start uses the figure.
 - **Test:** `test_disk_use_covers_the_first_clipped_gradients`.
+
+## Open: a low `clip_norm` still exceeds the estimate
+
+- **Found by** an independent tester (a model).
+- **Symptom:** with AdamW and `clip_norm = 0.1`, `doctor` accepted 5% more than the predicted 35.0 MB, and the peer stalled at step 12 of 15.
+  The peak was 1.24 times the prediction with `clip_norm = 0.05`, and 1.09 times with the default and 2 sequences. Eleven other configurations were at 0.81 to 1.01.
+- **Cause:** the size follows the gradient's norm relative to `clip_norm`, and the ratio depends only on the parameter count.
+- **No fix was tried:** the norm is unknown before training, so it would be a further heuristic.
+- **Test:** `test_disk_use_covers_the_first_clipped_gradients[low_clip_norm]` is expected to fail.

@@ -205,7 +205,18 @@ def test_disk_use_is_that_of_a_trained_peer(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "optimizer", [{}, {"name": "muon", "gradient_delay": 1}], ids=["adamw", "muon"]
+    "optimizer",
+    [
+        pytest.param({}, id="adamw"),
+        pytest.param({"name": "muon", "gradient_delay": 1}, id="muon"),
+        pytest.param(
+            {"clip_norm": 0.05},
+            id="low_clip_norm",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the estimate ignores `clip_norm`"
+            ),
+        ),
+    ],
 )
 def test_disk_use_covers_the_first_clipped_gradients(tmp_path, optimizer):
     run = create_run(tmp_path, steps=15, model={"width": 256}, optimizer=optimizer)
