@@ -141,6 +141,7 @@ Each ran for over an hour with `--workload soak`, on a machine with load average
 | The first fixes of identifiers, audits, spill files and numerics after 4aa466f6 | 14,763 | 2,963 | 0 |
 | Commit bd8fa8b9 | 11,304 | 2,613 | 0 |
 | Commit 018ba3d9, seed 31 | 12,267 | 2,419 | 0 |
+| Commit 86621c8c, seed 41 | 19,448 | 2,829 | 0 |
 
 The last one's checker rejected all 14 tampered copies. Its code lacks the later comparison of members' histories, the limit on growing outliers, and the last fixes of audits and custom models.
 
