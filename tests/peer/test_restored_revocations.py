@@ -1,5 +1,6 @@
 """A restored revocations.json admits no credential that was revoked after its backup."""
 
+import os
 import shutil
 from unittest.mock import Mock
 
@@ -158,6 +159,15 @@ def test_meshes_of_one_key_admit_only_their_own_credentials(deployment, tmp_path
     own = issue_credential(directories[1], tmp_path / "own")
     peer = deployment.start_peer("a", worker_count=0)
     assert [dial_pool(peer, path) for path in (foreign, own)] == ["revoked", "admitted"]
+
+
+def test_local_copy_needs_no_fsync_on_the_event_thread(deployment, monkeypatch):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    copies = RevocationCopies(deployment.directory / "a")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", lambda _: pytest.fail("save_copy has called fsync"))
+        copies.save_copy(merge_revocations(copies.directory, ()), is_merged=True)
+    assert copies.is_merged
 
 
 def test_meshes_of_one_key_at_one_path_have_separate_copies(deployment):

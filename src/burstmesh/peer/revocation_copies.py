@@ -11,7 +11,6 @@ from pathlib import Path
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
 from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id, load_founders_id
 from burstmesh.directory.approval_files import load_own_member
-from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.credential import Revocations
@@ -28,6 +27,12 @@ from burstmesh.peer.vote_digest import (
     get_vote_digest_path,
 )
 from burstmesh.training.record import hash_bytes
+
+
+def _replace_volatile_file(path: Path, content: bytes) -> None:
+    """The event thread calls this, and /dev/shm needs no fsync."""
+    (temporary_path := path.with_name(f".{path.name}")).write_bytes(content)
+    temporary_path.replace(path)
 
 
 class RevocationCopies:
@@ -67,10 +72,10 @@ class RevocationCopies:
         try:
             if content != self._read_file(self._path):
                 create_digest_directory(self._path.parent, self._real_directory)
-                replace_file(self._path, content)
+                _replace_volatile_file(self._path, content)
             if is_merged and not self.is_merged:
-                replace_file(self._merged_path, b"1")
-        except (InputError, OSError):
+                _replace_volatile_file(self._merged_path, b"1")
+        except OSError:
             with contextlib.suppress(OSError):
                 self._merged_path.unlink()
 
