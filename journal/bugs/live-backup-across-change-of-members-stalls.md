@@ -1,12 +1,11 @@
-# A mesh never recomputed a live backup's logged steps if one changed the members (open for a lab without workers)
+# A mesh never recomputes a live backup's logged steps if one changed the members (open)
 
 - **Found by** an independent tester (a model).
 - **Symptom:** every lab restored a backup. One was copied while its peer ran, so its state ended at step 3, its log at step 6, and its `members.toml` had the change of step 4.
   All peers reported that step 4 must be computed again, but none computed it or exited in 120 s.
 - **Cause:** a peer that knows of a later change of members answers no recovery request, so nobody recovered, and no leader planned the step.
-  Such a peer used its own pool only for a change to or from a lone member.
-- **Fix:** `mesh/replication/recomputation.py`. It does so for any step in its log that no reachable member holds. It still does not vote, and commits only a record with the logged hash.
-- **Cost:** that peer's pool also starts while the members that hold the step are merely unreachable.
+  Such a peer uses its own pool only for a change to or from a lone member.
+- **Failed attempt,** commit de700d19: it did so for any step in its log that no reachable member held. It still did not vote, and committed only a record with the logged hash.
 - **Measured:** 61 simulated restores of such a backup, in meshes that began with 2 to 5 members, each with and without the fix:
 
   | Count | Without | With |
@@ -18,7 +17,11 @@
   | 2 | Stalled | Stalled: the lab with the later `members.toml` has no workers |
   | 2 | The sweep's time limit ended them before step 1 | The same |
 
-  The tester's case resumes on real processes.
-- **Open:** if no lab with that `members.toml` has workers, the mesh still stalls. Copying the file to a lab with workers resumes it in the simulator.
-  A fix needs a plan across labs without a leader, and was not tried.
-- **Tests:** `tests/simulator/test_recovery_stalls.py`. `test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers` is expected to fail.
+  The tester's case resumed on real processes.
+- **Why it was undone.** A snapshot's download logs the earlier records first, so every wiped or new peer of a mesh that had ever changed its members met the condition. An independent tester (a model) showed on real processes:
+  - If its servers stopped, such a peer trained alone from step 1, and its next snapshot deleted the partial download.
+  - It read its tokens before any link was up, and exited at every start if a dropped source's file had been rewritten.
+  - The stall remained for a lab without workers, and for one with pilots, which a restored peer admits only once a majority has recovered.
+- **Not tried:** excluding records that come from a download, and a plan across labs without a leader.
+- **Tests:** two cases of `test_mesh_recomputes_the_logged_steps_of_a_live_backup`, and `test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers`, are expected to fail.
+  The two tests of the attempt's own behavior were removed with it.

@@ -98,7 +98,7 @@ def test_vote_preserves_a_reported_step_beside_an_abandoned_history():
     assert logged_hash == reported_hash
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the outdated peer is planned")
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no leader plans the step")
 def test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers():
     simulation, peers = restore_live_backup(has_member_change=True, worker_counts=[0, 1, 1])
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)

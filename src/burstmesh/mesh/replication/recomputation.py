@@ -1,4 +1,4 @@
-"""Computes committed steps again that precede a known change of members.
+"""Computes committed steps again that precede a change to or from a lone member.
 
 A peer that knows of a later change of members may not vote, so no leader plans these steps, and no
 member may be left that holds them. It uses its own pool instead. That needs no vote, since it
@@ -35,11 +35,10 @@ class Recomputation:
     @property
     def is_needed(self) -> bool:
         membership, step = self._membership, self._replica.step
-        is_lone = 1 in (len(membership.members), len(membership.pinned_members))
-        is_pinned = is_lone and bool(membership.get_pinned_record_hash(step))
         return (
             membership.is_outdated
-            and (step <= self._log.head.step or is_pinned)
+            and 1 in (len(membership.members), len(membership.pinned_members))
+            and (step <= self._log.head.step or bool(membership.get_pinned_record_hash(step)))
             and all(h.committed_step < step for h in self._neighbors.reachable.values())
         )
 
