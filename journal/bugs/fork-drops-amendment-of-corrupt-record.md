@@ -36,3 +36,25 @@ An independent tester (a model) found three defects in the first fix, af90246b. 
 - **Symptom:** with a proposal that nobody had joined, no fork of a backup whose votes were newer than its log approved a list.
 - **Cause:** any approval counted, although a later vote showed that no lost step had committed it.
 - **Test:** `test_fork_ignores_an_approval_that_a_later_vote_lacks`.
+
+A further independent tester (a model) found three defects in that rule. Commit 86621c8c omitted the amendment silently in all three.
+
+## A losing vote hid the approvals
+
+- **Symptom:** a lab's vote for step 6 lost, and it fetched the chosen record, which had an amendment. After a bit flipped in that record, its fork omitted the amendment.
+- **Cause:** a catch-up does not rewrite the vote, which therefore seemed to be later than every committed step.
+- **Fix:** after a corrupt tail, the approvals always count.
+- **Test:** `test_fork_heeds_the_approvals_if_its_vote_for_the_corrupt_step_has_lost`.
+
+## The fork that a lone member's error advises waited
+
+- **Cause:** its vote counted as uncertain, although it is a commit.
+- **Fix:** a lone member's fork has and approves the vote's list.
+- **Test:** `test_fork_of_a_lone_member_takes_the_list_of_its_vote`.
+
+## New labs approve the list of a fork that waits (open)
+
+- **Symptom:** two new labs ran `init` with the fork's `run.toml`, formed a majority, and trained without the amendment.
+- **Cause:** a founder's `init` approves the list in `run.toml`, and no file shows that it is uncertain. The warning now names the order of the commands.
+- **Not tried, for lack of time:** a mark in that file, which `amend` removes.
+- **Test:** `test_new_lab_approves_no_list_for_a_fork_that_waits` is expected to fail.

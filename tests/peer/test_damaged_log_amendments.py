@@ -4,8 +4,11 @@ import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
-from burstmesh.config.members import format_members, load_members
+from burstmesh import api
+from burstmesh.config.members import Member, format_members, load_members
+from burstmesh.directory import fork as fork_module
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import (
     LEDGER_FILE_NAME,
@@ -17,7 +20,7 @@ from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.fork_tag import IDENTITY_NAMES
 from burstmesh.storage.log_entries import scan_entries
-from burstmesh.storage.reader import find_lost_log_end, read_steps
+from burstmesh.storage.reader import StoredRun, find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.support.meshes import run_peers, wait_until
@@ -132,6 +135,52 @@ def test_fork_approves_no_list_if_a_lost_step_may_have_changed_it(tmp_path, has_
     approve_rate(peer := LocalPeer(fork, [], ["--workers", "1"]), 4)
     with run_peers([peer], until_step=4):
         assert read_steps(fork)[-1].checksum == read_steps(tmp_path / "mesh/peer-1")[-1].checksum
+
+
+def test_fork_heeds_the_approvals_if_its_vote_for_the_corrupt_step_has_lost(tmp_path, monkeypatch):
+    directory = create_corrupt_parent(tmp_path)
+    votes = fork_module.read_stored_vote_state(DiskDirectory(directory / "data"))
+    ballot, record, *other_fields = votes.accepted
+    assert (record.step, len(record.amendments)) == (4, 1)
+    losing_record = replace(StoredRun(directory).store.log.read_record(3), step=4)
+    accepted = ballot, losing_record, *other_fields
+    votes = replace(votes, accepted=accepted, committed_step=3)
+    monkeypatch.setattr(fork_module, "read_stored_vote_state", lambda _: votes)
+    api.fork_directory(directory, tmp_path / "fork", step=3)
+    assert load_amendment_approval(tmp_path / "fork") is None
+
+
+def test_fork_of_a_lone_member_takes_the_list_of_its_vote(tmp_path):
+    (peer,) = peers = create_mesh(tmp_path, [1]).peers
+    with run_peers(peers, until_step=3):
+        pass
+    sizes = {path: path.stat().st_size for path in peer.directory.glob("data/log*")}
+    approve_rate(peer, 4)
+    with run_peers(peers, until_step=6):
+        pass
+    expected_checksum = read_steps(peer.directory)[-1].checksum
+    for path, size in sizes.items():
+        os.truncate(path, size)
+    assert read_committed_amendments(peer.directory) == (3, ())
+    run_cli("fork", peer.directory, "--step", 3, "--dir", fork := tmp_path / "fork")
+    assert len(load_amendment_approval(fork).amendments) == 1
+    with run_peers([LocalPeer(fork, [], ["--workers", "1"])], until_step=6):
+        assert read_steps(fork)[-1].checksum == expected_checksum
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="run.toml shows no uncertainty")
+def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
+    directory = create_corrupt_parent(tmp_path)
+    run_cli("keygen", "new", "--dir", tmp_path / "mesh")
+    certificate = (tmp_path / "mesh/new/certificate.pem").read_text()
+    new_member = Member(name="new", address="127.0.0.1:1", certificate=certificate)
+    path = tmp_path / "members.toml"
+    path.write_text(format_members([*load_members(path), new_member]))
+    if "approves no list" not in fork_parent(directory, fork := tmp_path / "fork"):
+        pytest.fail("the fork does not wait")
+    options = "--peer", "new=127.0.0.1:1", "--founders", fork / "founders.toml"
+    run_cli("init", fork / "run.toml", "--dir", tmp_path / "mesh", *options)
+    assert load_amendment_approval(tmp_path / "mesh/new") is None
 
 
 def test_fork_of_a_corrupt_log_without_approvals_needs_no_further_command(tmp_path):

@@ -5,6 +5,7 @@ import pytest
 from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import open_store
 from tests.simulator.test_faulty_peers import wait_for_step
+from tests.simulator.test_log_copy import create_profile
 from tests.support.mesh_simulation import start_simulation
 
 
@@ -33,7 +34,9 @@ def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_
 
 def restore_live_backup(has_member_change, worker_counts=None):
     """Start three restored peers. Only the first has logged later steps, without their state."""
-    simulation, peers = start_simulation(3, 1000, worker_counts, snapshot_interval_steps=64)
+    simulation, peers = start_simulation(
+        3, 1000, worker_counts, snapshot_interval_steps=64, worker_profile=create_profile(False)
+    )
     holder = peers[0]
     wait_for_step(simulation, 3, peers)
     for peer in peers:

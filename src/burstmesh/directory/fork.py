@@ -89,6 +89,7 @@ from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_for
 from burstmesh.storage.identity import claim_directory, read_founders_id
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import is_abbreviated
+from burstmesh.storage.lone_member import has_other_members
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, find_lost_log_end
 from burstmesh.storage.snapshots import CorruptSnapshotError
 from burstmesh.storage.votes import read_stored_vote_state
@@ -518,6 +519,9 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
     ending_list = read_ending_list(stored.path, history)
     step, amendments = history.step, history.amendments if ending_list is None else ending_list
     vote = votes.accepted[1] if votes.accepted and votes.accepted[1].step > step else None
+    log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
+    if vote and not has_other_members(log, member_count):  # A lone member's vote is a commit.
+        step, amendments = vote.step, vote.amendments
     if defect := find_lost_log_end(stored.path):
         logger.warning(
             "%s: %s. The fork has the amendments of step %d, and lacks any of a later step, so "
@@ -531,7 +535,8 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
-    elif defect and not (vote and vote.step > votes.committed_step):
+    # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.
+    elif defect and (not vote or vote.step <= votes.committed_step or log.has_corrupt_tail()):
         with contextlib.suppress(InputError):  # The approvals may be corrupt too.
             if not any(
                 not approval.is_withdrawn
@@ -548,6 +553,7 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
         "%s: this lab approves no list of amendments for the fork, whose first step therefore "
         "waits. Its run.toml has the list of step %d. Compare that with another member's "
         "`burstmesh amend --list`, edit it if necessary, and run `burstmesh amend` on the fork. "
+        "Do that before a new lab runs `init` with that run.toml, which approves its list. "
         "Cause: %s",
         stored.path,
         step,
