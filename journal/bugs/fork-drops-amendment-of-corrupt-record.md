@@ -58,3 +58,19 @@ A further independent tester (a model) found three defects in that rule. Commit 
 - **Cause:** a founder's `init` approves the list in `run.toml`, and no file shows that it is uncertain. The warning now names the order of the commands.
 - **Not tried, for lack of time:** a mark in that file, which `amend` removes.
 - **Test:** `test_new_lab_approves_no_list_for_a_fork_that_waits` is expected to fail.
+
+A last independent tester (a model) found two more.
+
+## A pending approval made a lone member's fork wait
+
+- **Cause:** the rule for a corrupt tail also applied to a lone member, whose vote cannot have lost.
+- **Fix:** it applies only with other members.
+- **Test:** `test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval`.
+
+## One start of the peer hides the corrupt tail (open)
+
+- **Symptom:** a lab had only fetched the amendment's step, whose record was then corrupted. After one start without a majority, its fork omitted the amendment silently.
+- **Cause:** the start truncates the log, and no vote shows that step as committed.
+- **Rejected:** waiting whenever a majority has approved another list, which would also delay the ordinary fork of a stopped or diverged run.
+- **Not tried, for lack of time:** storing the dropped step's number until it is logged again.
+- **Test:** `test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record` is expected to fail.

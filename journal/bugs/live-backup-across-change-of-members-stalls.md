@@ -24,4 +24,4 @@
   - The stall remained for a lab without workers, and for one with pilots, which a restored peer admits only once a majority has recovered.
 - **Not tried:** excluding records that come from a download, and a plan across labs without a leader.
 - **Tests:** two cases of `test_mesh_recomputes_the_logged_steps_of_a_live_backup`, and `test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers`, are expected to fail.
-  The two tests of the attempt's own behavior were removed with it.
+  Of the attempt's own two tests, only the assertions that an outdated member neither votes nor commits remain. A model that had not written that change checked it.

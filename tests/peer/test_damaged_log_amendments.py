@@ -168,6 +168,33 @@ def test_fork_of_a_lone_member_takes_the_list_of_its_vote(tmp_path):
         assert read_steps(fork)[-1].checksum == expected_checksum
 
 
+def test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval(tmp_path):
+    (peer,) = peers = create_mesh(tmp_path, [1]).peers
+    with run_peers(peers, until_step=4):
+        pass
+    sizes = {path: path.stat().st_size for path in peer.directory.glob("data/log*")}
+    with run_peers(peers, until_step=6):
+        pass
+    approve_rate(peer, 20)
+    for path, size in sizes.items():
+        content = bytearray(path.read_bytes())
+        for offset in (size + 60, -40):
+            content[offset] ^= 1
+        path.write_bytes(content)
+    result = run_cli("fork", peer.directory, "--step", 4, "--dir", tmp_path / "fork")
+    assert "corrupt after step 4" in result.stderr
+    assert load_amendment_approval(tmp_path / "fork").amendments == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost step")
+def test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record(tmp_path):
+    remove_votes(directory := create_corrupt_parent(tmp_path))  # As if it had fetched step 4.
+    with run_peers([], until_step=4, other_peers=[peer := LocalPeer(directory, [], [])]):
+        wait_until(peer.get_status)
+    fork_parent(directory, tmp_path / "fork")
+    assert load_amendment_approval(tmp_path / "fork") is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="run.toml shows no uncertainty")
 def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
     directory = create_corrupt_parent(tmp_path)

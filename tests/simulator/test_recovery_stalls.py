@@ -32,10 +32,10 @@ def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_
     assert distant.name not in holder.node.neighbors.reachable
 
 
-def restore_live_backup(has_member_change, worker_counts=None):
+def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):
     """Start three restored peers. Only the first has logged later steps, without their state."""
     simulation, peers = start_simulation(
-        3, 1000, worker_counts, snapshot_interval_steps=64, worker_profile=create_profile(False)
+        3, 1000, worker_counts, snapshot_interval_steps=64, worker_profile=create_profile(is_noisy)
     )
     holder = peers[0]
     wait_for_step(simulation, 3, peers)
@@ -79,3 +79,15 @@ def test_mesh_recomputes_the_logged_steps_of_a_live_backup(has_member_change, wo
     """The checker rejects a second record of any step."""
     simulation, peers = restore_live_backup(has_member_change, worker_counts=worker_counts)
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+
+
+def test_outdated_member_does_not_vote_or_commit_if_a_recomputation_would_differ():
+    simulation, peers = restore_live_backup(has_member_change=True, is_noisy=True)
+    holder = peers[0]
+    step = holder.committed_step
+
+    def check_peers():
+        assert not (holder.node.consensus.is_member or holder.node.is_ready)
+        assert max(peer.committed_step for peer in peers) == step
+
+    simulation.world.run_until(check_peers, 120)

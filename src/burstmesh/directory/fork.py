@@ -520,7 +520,10 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
     step, amendments = history.step, history.amendments if ending_list is None else ending_list
     vote = votes.accepted[1] if votes.accepted and votes.accepted[1].step > step else None
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
-    if vote and not has_other_members(log, member_count):  # A lone member's vote is a commit.
+    is_lone = not has_other_members(log, member_count)
+    # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.
+    may_have_lost = not is_lone and log.has_corrupt_tail()
+    if vote and is_lone:  # That vote is a commit.
         step, amendments = vote.step, vote.amendments
     if defect := find_lost_log_end(stored.path):
         logger.warning(
@@ -535,8 +538,7 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
-    # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.
-    elif defect and (not vote or vote.step <= votes.committed_step or log.has_corrupt_tail()):
+    elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):
         with contextlib.suppress(InputError):  # The approvals may be corrupt too.
             if not any(
                 not approval.is_withdrawn
