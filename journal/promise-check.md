@@ -143,7 +143,10 @@ Each ran for over an hour with `--workload soak`, on a machine with load average
 | Commit 018ba3d9, seed 31 | 12,267 | 2,419 | 0 |
 | Commit 86621c8c, seed 41 | 19,448 | 2,829 | 0 |
 
-The last one's checker rejected all 14 tampered copies. Its code lacks the later comparison of members' histories, the limit on growing outliers, and the last fixes of audits and custom models.
+The last one's checker rejected all 14 tampered copies. Its code lacks the later withdrawals of a restarted peer's sums, and the last fixes of credentials, forks and custom models.
+
+At commit 9d2b154d, which has those, `--workload pipelined --seconds 420 --seed 43` committed 3,223 steps under 296 faults, with 0 violations.
+An independent tester's load driver, with the gradient delay, pilots and restarts, committed 886 steps there, and its checker found them equal to `reference`.
 
 ## Older reports of stalls, crashes and false reports
 
