@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import sys
 import tracemalloc
+from hashlib import sha256
 
 import numpy as np
 import pytest
@@ -105,11 +106,11 @@ def test_run_that_version_6_would_refuse_resumes_without_its_identity(tmp_path, 
 def test_repair_of_the_initial_weights_stores_the_first_result(tmp_path, write_model):
     statement, path = "embedding.weight.data *= 2", tmp_path / "reference"
     run_reference(run := write_model(statement), path, 1, 1)
-    expected = (path / "data" / FILE_NAME).read_bytes()
+    expected_digest = sha256((path / "data" / FILE_NAME).read_bytes()).hexdigest()
     (path / "data" / FILE_NAME).unlink()
     write_model(statement)
     open_run(run, get_layout(run), path)
-    assert (path / "data" / FILE_NAME).read_bytes() == expected
+    assert sha256((path / "data" / FILE_NAME).read_bytes()).hexdigest() == expected_digest
 
 
 def test_sample_of_a_wide_row_needs_less_memory_than_that_row(write_model):
