@@ -142,8 +142,9 @@ Each ran for over an hour with `--workload soak`, on a machine with load average
 | Commit bd8fa8b9 | 11,304 | 2,613 | 0 |
 | Commit 018ba3d9, seed 31 | 12,267 | 2,419 | 0 |
 | Commit 86621c8c, seed 41 | 19,448 | 2,829 | 0 |
+| Commit 41337519, seed 42 | 27,309 | 3,122 | 0 |
 
-The last one's checker rejected all 14 tampered copies. Its code lacks the later withdrawals of a restarted peer's sums, and the last fixes of credentials, forks and custom models.
+With seed 41, the checker rejected all 14 tampered copies. Only the last soak's code has the withdrawals of a restarted peer's sums. It lacks the last fixes of credentials, forks and custom models.
 
 At commit 9d2b154d, which has those, `--workload pipelined --seconds 420 --seed 43` committed 3,223 steps under 296 faults, with 0 violations.
 An independent tester's load driver, with the gradient delay, pilots and restarts, committed 886 steps there, and its checker found them equal to `reference`.
