@@ -1,23 +1,29 @@
 """A directory without steps may get another base model, which must fit the corpus."""
 
+import asyncio
+import contextlib
 import shutil
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.members import load_founders_id, load_members
 from burstmesh.config.peer import PeerConfig
+from burstmesh.data import checks
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.directory.creation import NewPeer, create_peer_directories
 from burstmesh.directory.startup import open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
+from burstmesh.peer.joining.founding import complete_founding
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from tests.model.test_export import FINE_TUNING
 from tests.model.test_export_sources import TEXT
 from tests.model.test_tokenizer_variants import MODEL, prepare_source, save_base
+from tests.support.deployment import Deployment, reserve_address
 from tests.support.pretrained import CONFIGS, save_model
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli, write_run
 
 
 def test_replaced_base_must_have_the_tokenizer_of_the_corpus(tmp_path):
@@ -90,9 +96,6 @@ def test_peer_of_a_run_that_may_have_begun_compares_no_tokenizers(tmp_path, role
     OpenedPeer(create_edited_peer(tmp_path, role), PeerOptions())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only `init` searches for added words"
-)
 def test_base_edited_after_init_must_add_no_word_of_the_corpus(tmp_path):
     path = create_edited_peer(tmp_path)
     tokenizer = train_tokenizer([TEXT], 270)
@@ -102,11 +105,94 @@ def test_base_edited_after_init_must_add_no_word_of_the_corpus(tmp_path):
         OpenedPeer(path, PeerOptions())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="founders by token count as joiners"
-)
 def test_base_edited_after_an_invitation_must_have_the_tokenizer_of_the_corpus(tmp_path):
     founders_path = (path := create_edited_peer(tmp_path)) / "founders.toml"
     founders_path.write_text(f'inviter_signature = "00"\n{founders_path.read_text()}')
     with pytest.raises(InputError, match="different tokenizers"):
         OpenedPeer(path, PeerOptions())
+
+
+def save_other_tokenizer(path):
+    train_tokenizer(["Other words give other merges."], 270).save(str(path))
+
+
+def create_lone_peer(directory, **overrides):
+    run = create_run(directory, **overrides)
+    create_peer_directories(run, directory, [NewPeer(PeerConfig(name="a"), None)])
+    return directory / "a"
+
+
+def replace_run_text(peer_directory, old_text, new_text):
+    text = (peer_directory / "run.toml").read_text()
+    assert old_text in text
+    (peer_directory / "run.toml").write_text(text.replace(old_text, new_text))
+
+
+def test_base_is_compared_if_the_data_directory_exists_and_is_empty(tmp_path):
+    path = create_edited_peer(tmp_path)
+    (tmp_path / "disk/lost+found").mkdir(parents=True)
+    (path / "data").symlink_to(tmp_path / "disk")
+    with pytest.raises(InputError, match="different tokenizers"):
+        OpenedPeer(path, PeerOptions())
+
+
+@pytest.mark.parametrize("compared_source", ["prepared", "datatrove", "base"])
+def test_data_tokenizer_added_after_init_is_compared(tmp_path, compared_source):
+    save_base(tmp_path)
+    data = {"files": prepare_source(tmp_path, "web")["files"]}
+    if compared_source == "datatrove":
+        np.arange(200, dtype=np.uint16).tofile(tmp_path / "a.ds")
+        (tmp_path / "a.ds.metadata").write_text(f"{tmp_path / 'web.json'}|2\n200\n1 kT")
+        data = {"files": ["a.ds"]}
+    overrides = (
+        {"model": FINE_TUNING} if compared_source == "base" else {"model": MODEL, "data": data}
+    )
+    path = create_lone_peer(tmp_path, **overrides)
+    save_other_tokenizer(tokenizer_path := tmp_path / "other.json")
+    replace_run_text(path, "[data]\n", f'[data]\ntokenizer = "{tokenizer_path}"\n')
+    with pytest.raises(InputError, match=r"data\.tokenizer = .* different tokenizers"):
+        OpenedPeer(path, PeerOptions())
+    shutil.copy(tmp_path / "web.json", tokenizer_path)
+    OpenedPeer(path, PeerOptions())
+
+
+@pytest.mark.parametrize("is_digest_deleted", [False, True])
+def test_moved_base_causes_no_second_search_of_the_corpus(tmp_path, monkeypatch, is_digest_deleted):
+    save_base(tmp_path)
+    (tokenizer := train_tokenizer([TEXT], 270)).add_tokens(["<tool_call>"])
+    tokenizer.save(str(tmp_path / "source/tokenizer.json"))
+    data = {"files": prepare_source(tmp_path, "web")["files"]}
+    path = create_lone_peer(tmp_path, model=FINE_TUNING, data=data)
+    (tmp_path / "source").rename(tmp_path / "moved")
+    replace_run_text(path, str(tmp_path / "source"), str(tmp_path / "moved"))
+    if is_digest_deleted:
+        (path / "tokenizers.digest").unlink()
+    searches = []
+    monkeypatch.setattr(checks, "_find_word", lambda *arguments: searches.append(arguments))
+    OpenedPeer(path, PeerOptions())
+    assert len(searches) == is_digest_deleted
+
+
+def test_edited_base_is_neither_offered_to_a_founder_nor_accepted_after_join(tmp_path):
+    with contextlib.ExitStack() as cleanups:
+        deployment = Deployment(tmp_path, cleanups)
+        save_base(tmp_path)
+        data = {"files": prepare_source(tmp_path, "web")["files"]}
+        write_run(tmp_path, model=FINE_TUNING, data=data)
+        shutil.copytree(base := tmp_path / "source", other_base := tmp_path / "second")
+        save_other_tokenizer(other_base / "tokenizer.json")
+        deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+        inviter_path, path = deployment.directory / "a", deployment.directory / "b"
+        token = run_cli("invite", inviter_path, "b").stdout.strip()
+        deployment.start_peer("a", worker_count=0)
+        replace_run_text(inviter_path, str(base), str(other_base))
+        result = run_cli("join", token, "--dir", path, expected_status=2)
+        assert "different tokenizers" in result.stderr
+        replace_run_text(inviter_path, str(other_base), str(base))
+        run_cli("join", token, "--dir", path)
+        asyncio.run(asyncio.wait_for(complete_founding(path), 120))
+    replace_run_text(path, "./init-from", str(other_base))
+    with pytest.raises(InputError, match="different tokenizers"):
+        OpenedPeer(path, PeerOptions())
+    replace_run_text(path, str(other_base), "./init-from")
+    OpenedPeer(path, PeerOptions())

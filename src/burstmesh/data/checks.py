@@ -7,11 +7,13 @@ import logging
 import os
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Sequence
+from contextlib import suppress
 from functools import cache
-from itertools import combinations
+from itertools import combinations, product
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 from tokenizers import Tokenizer
 
 from burstmesh.config.locations import resolve_source
@@ -87,20 +89,46 @@ def check_sources(
         check_adapter_is_absent(base, needs_listing=True)
 
 
-def check_base_tokenizer(base: str, files: Sequence[File]) -> None:
-    """Compare `base` with the prepared corpora of `files`, if their tokenizers can be loaded."""
-    try:
-        tokenizers = _load_corpus_tokenizers(files)
-        loaded = _load_configured_tokenizer(base, needs_listing=False) if tokenizers else None
-    except InputError:  # Training needs no tokenizer.
-        return
-    for name, tokenizer in tokenizers.items():
-        if isinstance(loaded, Tokenizer):
-            difference = describe_tokenizer_difference(tokenizer, loaded)
+def hash_configured_tokenizers(run: RunConfig) -> bytes:
+    """Hash `data.tokenizer` and `model.init_from`: a path by its tokenizer, a Hub name as text."""
+    descriptions = []
+    for source in (run.data.tokenizer, run.model.init_from):
+        value = _load_optional_tokenizer(source) if source and is_local_source(source) else source
+        descriptions.append(value.to_str() if isinstance(value, Tokenizer) else repr(value))
+    return blake3(repr(descriptions).encode()).hexdigest(16).encode()
+
+
+def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
+    """Compare `data.tokenizer` and `model.init_from` with each other and with those of `files`.
+
+    Unlike `check_sources`, it skips a tokenizer that cannot be loaded, since training needs none.
+    """
+    prepared: dict[str, Tokenizer] = {}
+    named: dict[str, Tokenizer] = {}
+    with suppress(InputError):
+        prepared = _load_corpus_tokenizers(files)
+    with suppress(InputError):
+        named = _load_named_tokenizers(files, (), has_others=True)[1]
+    sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
+    loaded = {f"{key} = {s!r}": _load_optional_tokenizer(s) for key, s in sources.items() if s}
+    configured = {name: value for name, value in loaded.items() if isinstance(value, Tokenizer)}
+    for (name, tokenizer), (other_name, other) in product(
+        (prepared | named | configured).items(), loaded.items()
+    ):
+        if isinstance(other, Tokenizer):
+            difference = name != other_name and describe_tokenizer_difference(tokenizer, other)
         else:
-            difference = describe_vocabulary_difference(tokenizer, loaded) if loaded else None
+            difference = describe_vocabulary_difference(tokenizer, other) if other else None
         if difference:
-            raise _create_tokenizer_error(name, f"model.init_from = {base!r}", difference)
+            raise _create_tokenizer_error(name, other_name, difference)
+    if prepared and (base_name := f"model.init_from = {run.model.init_from!r}") in configured:
+        _check_added_words(run, base_name, configured[base_name], files)
+
+
+def _load_optional_tokenizer(source: str) -> Tokenizer | Vocabulary | None:
+    with suppress(InputError):
+        return _load_configured_tokenizer(source, needs_listing=False)
+    return None
 
 
 def _create_tokenizer_error(name: str, other_name: str, difference: str) -> InputError:

@@ -24,6 +24,7 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
+from burstmesh.data.checks import hash_configured_tokenizers
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.approval_files import save_approval
@@ -41,6 +42,8 @@ from burstmesh.net.revocation_file import draw_first_generation, revoke_all_cred
 from burstmesh.storage.files import DIRECTORY_MODE
 
 CREATION_ID_FILE_NAME = "creation-id"
+TOKENIZERS_DIGEST_FILE_NAME = "tokenizers.digest"
+"""The result of `hash_configured_tokenizers` for the config that was compared with the corpus."""
 
 
 class CorpusMismatchError(InputError):
@@ -139,6 +142,8 @@ def create_peer_directories(
         "run.toml": format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
     }
+    if not founders:
+        texts[TOKENIZERS_DIGEST_FILE_NAME] = hash_configured_tokenizers(run).decode()
     if invites_founders:
         texts[FOUNDING_FILE_NAME] = ""
     try:

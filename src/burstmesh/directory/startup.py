@@ -24,15 +24,19 @@ from burstmesh.config.members import (
     load_members,
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
-from burstmesh.data.checks import check_base_tokenizer, check_sources
+from burstmesh.data.checks import (
+    check_configured_tokenizers,
+    check_sources,
+    hash_configured_tokenizers,
+)
 from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
 from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_all_approvals, load_own_member
-from burstmesh.directory.creation import CREATION_ID_FILE_NAME
+from burstmesh.directory.creation import CREATION_ID_FILE_NAME, TOKENIZERS_DIGEST_FILE_NAME
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
-from burstmesh.durable_files import copy_directory_permissions
+from burstmesh.durable_files import copy_directory_permissions, replace_file
 from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.memory import allocate_state_array
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
@@ -143,9 +147,8 @@ def open_run(
     `member_count` is None for a reference run. A peer waits while its disk fails.
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
-    if run.model.init_from and not fork_id and _is_first_start_of_founder(path):
-        files = [file for stream in corpus.streams for file in stream.files]
-        check_base_tokenizer(run.model.init_from, files)  # run.toml may have been edited.
+    if not fork_id:
+        check_edited_tokenizers(run, path)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     _check_replaced_base(run, path, weights_hash)
     identity = RunIdentity(
@@ -182,18 +185,35 @@ def open_run(
         raise InputError(str(error)) from None
 
 
+def check_edited_tokenizers(run: RunConfig, path: Path) -> None:
+    """Before a founder's first start, check tokenizers that have changed since `init` or `join`."""
+    if not ((run.model.init_from or run.data.tokenizer) and _is_first_start_of_founder(path)):
+        return
+    digest, digest_path = hash_configured_tokenizers(run), path / TOKENIZERS_DIGEST_FILE_NAME
+    with contextlib.suppress(OSError):
+        if digest_path.read_bytes() == digest:
+            return
+    streams = open_stored_corpus(run, path, may_lag=True).streams
+    check_configured_tokenizers(run, [file for stream in streams for file in stream.files])
+    with contextlib.suppress(InputError):  # Without the new digest, the check is repeated.
+        replace_file(digest_path, digest)
+
+
 def _is_first_start_of_founder(path: Path) -> bool:
     """Return whether `path` has never started since the `init` that checked its new run.
 
     A joiner's or wiped peer's run may have begun, and an earlier release compared fewer rules.
     Such a release wrote no `founders_id`, and a founder that joins again has no creation id.
     """
-    has_started = (path / DATA_DIRECTORY_NAME).exists() or (path / PROVENANCE_FILE_NAME).exists()
+    data_names = (child.name for child in (path / DATA_DIRECTORY_NAME).glob("*"))
+    has_started = (path / PROVENANCE_FILE_NAME).exists() or {*data_names} - {"lost+found"}
     founders_path = path / FOUNDERS_FILE_NAME
     if has_started or not (founders_path.exists() and (path / CREATION_ID_FILE_NAME).exists()):
         return False
-    if not load_founders_id(founders_path) or load_founders_signature(founders_path):
-        return False  # A signature means that the founders have joined by token.
+    if not load_founders_id(founders_path):
+        return False
+    if load_founders_signature(founders_path) and not (path / TOKENIZERS_DIGEST_FILE_NAME).exists():
+        return False  # `join` writes the digest only for a founder's token.
     certificate = load_own_member(path).certificate
     return any(founder.has_certificate(certificate) for founder in load_members(founders_path))
 

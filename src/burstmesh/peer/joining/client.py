@@ -27,9 +27,10 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import PeerConfig, format_peer_config, is_peer_directory
 from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml, load_toml
+from burstmesh.data.checks import hash_configured_tokenizers
 from burstmesh.data.files import report_errors
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
-from burstmesh.directory.creation import save_creation_id
+from burstmesh.directory.creation import TOKENIZERS_DIGEST_FILE_NAME, save_creation_id
 from burstmesh.durable_files import create_directories, remove_file, replace_file, write_atomically
 from burstmesh.errors import InputError, ProtocolError, UnavailableError
 from burstmesh.net.connection import TlsConnection
@@ -127,7 +128,9 @@ async def _write_directory(
     assert offer.run
     replace_file(directory / "run.toml", offer.run.run_text.encode())
     _save_members(directory, offer)
+    run = load_run_config(directory / "run.toml")
     if offer.is_founder:
+        replace_file(directory / TOKENIZERS_DIGEST_FILE_NAME, hash_configured_tokenizers(run))
         save_amendment_approval(
             directory, CommittedAmendments(0, ()), offer.run.founding_amendments
         )
@@ -135,7 +138,7 @@ async def _write_directory(
     config = PeerConfig(
         name=name, listen=listen, relays=offer.run.relays, corpus=corpus, storage=offer.run.storage
     )
-    text = format_peer_config(config, load_run_config(directory / "run.toml"))
+    text = format_peer_config(config, run)
     replace_file(directory / "peer.toml", text.encode())
     if offer.founders_text:
         remove_file(directory / JOIN_FILE_NAME)

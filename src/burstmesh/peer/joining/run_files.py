@@ -14,11 +14,13 @@ from burstmesh.config.pretrained import list_model_files, select_export_files
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.relocation import (
     INIT_FROM_DIRECTORY_NAME,
     RECEIVED_DIRECTORY_NAMES,
     TOKENIZER_DIRECTORY_NAME,
 )
+from burstmesh.directory.startup import check_edited_tokenizers
 from burstmesh.errors import InputError
 from burstmesh.model.declared_code import DeclaredCode
 from burstmesh.model.factory_import import has_declared_inputs
@@ -40,6 +42,8 @@ def collect_run_files(peer_directory: Path) -> tuple[RunOffer, dict[str, Path]]:
     config = load_peer_config(peer_directory)
     run = load_run_config(peer_directory / "run.toml")
     local_run = load_peer_run_config(peer_directory, config)
+    if accepts_founders(peer_directory):  # `join` records the offered tokenizers as checked.
+        check_edited_tokenizers(local_run, peer_directory)
     paths = {path.name: path for path in peer_directory.glob(MANIFEST_PATTERN)}
     paths["manifest.bin"] = Path(local_run.data.manifest or peer_directory / "manifest.bin")
 
