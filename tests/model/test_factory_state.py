@@ -102,7 +102,6 @@ def test_run_that_version_6_would_refuse_resumes_without_its_identity(tmp_path, 
     assert load_resumed_run(tmp_path / "run.toml", path).numerics_version == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair calls the factory again")
 def test_repair_of_the_initial_weights_stores_the_first_result(tmp_path, write_model):
     statement, path = "embedding.weight.data *= 2", tmp_path / "reference"
     run_reference(run := write_model(statement), path, 1, 1)
@@ -111,6 +110,27 @@ def test_repair_of_the_initial_weights_stores_the_first_result(tmp_path, write_m
     write_model(statement)
     open_run(run, get_layout(run), path)
     assert sha256((path / "data" / FILE_NAME).read_bytes()).hexdigest() == expected_digest
+
+
+@pytest.mark.parametrize("is_first_call", [True, False])
+def test_repair_beside_a_cached_state_stores_only_the_first_result(
+    tmp_path, write_model, is_first_call
+):
+    statement, path = "embedding.weight.data *= 2", tmp_path / "reference"
+    run_reference(run := write_model(statement), path, 1, 1)
+    weights_path = path / "data" / FILE_NAME
+    expected_digest = sha256(weights_path.read_bytes()).hexdigest()
+    cached_state = StoredRun(path).restore_state(1).state
+    weights_path.unlink()
+    write_model(statement)
+    layout = get_layout(run)
+    if not is_first_call:
+        create_initial_weights(run, layout)
+    opened = open_run(run, layout, path, load_cached_state=lambda verify: verify(cached_state))
+    assert opened.restored.state is cached_state
+    assert weights_path.exists() == is_first_call
+    if is_first_call:
+        assert sha256(weights_path.read_bytes()).hexdigest() == expected_digest
 
 
 def test_sample_of_a_wide_row_needs_less_memory_than_that_row(write_model):

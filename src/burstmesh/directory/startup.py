@@ -155,6 +155,16 @@ def open_run(
         _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step, founders_id
     )
     warn_of_numerics_defects(run)
+    must_store_weights = bool(run.model.factory and not run.model.init_from)
+
+    def create_and_store_state() -> TrainingState:
+        """The replay changes these weights, and a further call of the factory can give others."""
+        nonlocal must_store_weights
+        state = create_state()
+        if must_store_weights:
+            _store_initial_weights(path / DATA_DIRECTORY_NAME, weights_hash, lambda: state.weights)
+            must_store_weights = False
+        return state
 
     def open_store() -> OpenRun:
         nonlocal create_state
@@ -165,7 +175,7 @@ def open_run(
                 directory,
                 layout,
                 identity,
-                create_state,
+                create_and_store_state,
                 member_count,
                 keep_interval_steps,
                 load_cached_state,
@@ -173,8 +183,9 @@ def open_run(
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_starting_state, run, layout, path, weights_hash)
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
-        if run.model.factory and not run.model.init_from and not restored.snapshot_step:
-            _store_initial_weights(run, layout, directory.path, weights_hash, restored.state)
+        if must_store_weights and not restored.snapshot_step:  # The state came from the cache.
+            create_weights = partial(create_initial_weights, run, layout, False)
+            _store_initial_weights(directory.path, weights_hash, create_weights)
         return OpenRun(identity, corpus, directory, store, restored)
 
     if member_count is not None:
@@ -444,12 +455,12 @@ def _fetches_first_state(path: Path) -> bool:
 
 
 def _store_initial_weights(
-    run: RunConfig, layout: Layout, data_path: Path, weights_hash: str, state: TrainingState
+    data_path: Path, weights_hash: str, create_weights: Callable[[], Floats]
 ) -> None:
     if read_initial_weights(data_path, weights_hash) is None:
-        # A further call of the factory can give other values.
-        weights = create_initial_weights(run, layout, False) if state.step else state.weights
-        write_initial_weights(data_path, weights)
+        weights = create_weights()
+        if hash_arrays([weights]).hex() == weights_hash:
+            write_initial_weights(data_path, weights)
 
 
 def _use_stored_hash(
