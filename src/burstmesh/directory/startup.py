@@ -24,15 +24,19 @@ from burstmesh.config.members import (
     load_members,
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
-from burstmesh.data.checks import check_base_tokenizer, check_sources
+from burstmesh.data.checks import (
+    check_configured_tokenizers,
+    check_sources,
+    hash_configured_tokenizers,
+)
 from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
 from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_all_approvals, load_own_member
-from burstmesh.directory.creation import CREATION_ID_FILE_NAME
+from burstmesh.directory.creation import CREATION_ID_FILE_NAME, TOKENIZERS_DIGEST_FILE_NAME
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
-from burstmesh.durable_files import copy_directory_permissions
+from burstmesh.durable_files import copy_directory_permissions, replace_file
 from burstmesh.errors import InputError, MiscomputationError
 from burstmesh.memory import allocate_state_array
 from burstmesh.mesh.replication.disk_queue import RETRY_DELAY_S
@@ -143,15 +147,24 @@ def open_run(
     `member_count` is None for a reference run. A peer waits while its disk fails.
     """
     corpus = open_stored_corpus(run, path, is_new_run, may_lag=(member_count or 1) > 1)
-    if run.model.init_from and not fork_id and _is_first_start_of_founder(path):
-        files = [file for stream in corpus.streams for file in stream.files]
-        check_base_tokenizer(run.model.init_from, files)  # run.toml may have been edited.
+    if not fork_id:
+        check_edited_tokenizers(run, path)
     weights_hash, create_state = _hash_initial_weights(run, layout, path)
     _check_replaced_base(run, path, weights_hash)
     identity = RunIdentity(
         _get_identity_fields(run, corpus, weights_hash), run, fork_id, founding_step, founders_id
     )
     warn_of_numerics_defects(run)
+    must_store_weights = bool(run.model.factory and not run.model.init_from)
+
+    def create_and_store_state() -> TrainingState:
+        """The replay changes these weights, and a further call of the factory can give others."""
+        nonlocal must_store_weights
+        state = create_state()
+        if must_store_weights:
+            _store_initial_weights(path / DATA_DIRECTORY_NAME, weights_hash, lambda: state.weights)
+            must_store_weights = False
+        return state
 
     def open_store() -> OpenRun:
         nonlocal create_state
@@ -162,7 +175,7 @@ def open_run(
                 directory,
                 layout,
                 identity,
-                create_state,
+                create_and_store_state,
                 member_count,
                 keep_interval_steps,
                 load_cached_state,
@@ -170,8 +183,9 @@ def open_run(
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_starting_state, run, layout, path, weights_hash)
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
-        if run.model.factory and not run.model.init_from and not restored.snapshot_step:
-            _store_initial_weights(run, layout, directory.path, weights_hash, restored.state)
+        if must_store_weights and not restored.snapshot_step:  # The state came from the cache.
+            create_weights = partial(create_initial_weights, run, layout, False)
+            _store_initial_weights(directory.path, weights_hash, create_weights)
         return OpenRun(identity, corpus, directory, store, restored)
 
     if member_count is not None:
@@ -182,18 +196,35 @@ def open_run(
         raise InputError(str(error)) from None
 
 
+def check_edited_tokenizers(run: RunConfig, path: Path) -> None:
+    """Before a founder's first start, check tokenizers that have changed since `init` or `join`."""
+    if not ((run.model.init_from or run.data.tokenizer) and _is_first_start_of_founder(path)):
+        return
+    digest, digest_path = hash_configured_tokenizers(run), path / TOKENIZERS_DIGEST_FILE_NAME
+    with contextlib.suppress(OSError):
+        if digest_path.read_bytes() == digest:
+            return
+    streams = open_stored_corpus(run, path, may_lag=True).streams
+    check_configured_tokenizers(run, [file for stream in streams for file in stream.files])
+    with contextlib.suppress(InputError):  # Without the new digest, the check is repeated.
+        replace_file(digest_path, digest)
+
+
 def _is_first_start_of_founder(path: Path) -> bool:
     """Return whether `path` has never started since the `init` that checked its new run.
 
     A joiner's or wiped peer's run may have begun, and an earlier release compared fewer rules.
     Such a release wrote no `founders_id`, and a founder that joins again has no creation id.
     """
-    has_started = (path / DATA_DIRECTORY_NAME).exists() or (path / PROVENANCE_FILE_NAME).exists()
+    data_names = (child.name for child in (path / DATA_DIRECTORY_NAME).glob("*"))
+    has_started = (path / PROVENANCE_FILE_NAME).exists() or {*data_names} - {"lost+found"}
     founders_path = path / FOUNDERS_FILE_NAME
     if has_started or not (founders_path.exists() and (path / CREATION_ID_FILE_NAME).exists()):
         return False
-    if not load_founders_id(founders_path) or load_founders_signature(founders_path):
-        return False  # A signature means that the founders have joined by token.
+    if not load_founders_id(founders_path):
+        return False
+    if load_founders_signature(founders_path) and not (path / TOKENIZERS_DIGEST_FILE_NAME).exists():
+        return False  # `join` writes the digest only for a founder's token.
     certificate = load_own_member(path).certificate
     return any(founder.has_certificate(certificate) for founder in load_members(founders_path))
 
@@ -424,12 +455,12 @@ def _fetches_first_state(path: Path) -> bool:
 
 
 def _store_initial_weights(
-    run: RunConfig, layout: Layout, data_path: Path, weights_hash: str, state: TrainingState
+    data_path: Path, weights_hash: str, create_weights: Callable[[], Floats]
 ) -> None:
     if read_initial_weights(data_path, weights_hash) is None:
-        # A further call of the factory can give other values.
-        weights = create_initial_weights(run, layout, False) if state.step else state.weights
-        write_initial_weights(data_path, weights)
+        weights = create_weights()
+        if hash_arrays([weights]).hex() == weights_hash:
+            write_initial_weights(data_path, weights)
 
 
 def _use_stored_hash(
