@@ -15,6 +15,7 @@ from burstmesh.directory.approval_files import (
     OWN_APPROVALS_FILE_NAME,
     load_amendment_approval,
 )
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.files import DiskDirectory
@@ -195,7 +196,6 @@ def test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_recor
     assert load_amendment_approval(tmp_path / "fork") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="run.toml shows no uncertainty")
 def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
     directory = create_corrupt_parent(tmp_path)
     run_cli("keygen", "new", "--dir", tmp_path / "mesh")
@@ -208,6 +208,23 @@ def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
     options = "--peer", "new=127.0.0.1:1", "--founders", fork / "founders.toml"
     run_cli("init", fork / "run.toml", "--dir", tmp_path / "mesh", *options)
     assert load_amendment_approval(tmp_path / "mesh/new") is None
+    assert has_unconfirmed_mark(tmp_path / "mesh/new/run.toml")  # A further lab may get this copy.
+
+
+def test_only_a_successful_amend_removes_the_unconfirmed_mark(tmp_path):
+    fork_parent(create_corrupt_parent(tmp_path), fork := tmp_path / "fork")
+    path = (fork / "run.toml").rename(tmp_path / "linked.toml")
+    (fork / "run.toml").symlink_to(path)
+    run_text = path.read_text().removeprefix(UNCONFIRMED_MARK)
+    amendment_text = "[[amendments]]\nfrom_step = {}\noptimizer.learning_rate = 0.05\n"
+    path.write_text(UNCONFIRMED_MARK + run_text + amendment_text.format(2))
+    run_cli("amend", fork, expected_status=2)
+    assert has_unconfirmed_mark(path)
+    run_text += amendment_text.format(4)
+    path.write_text(UNCONFIRMED_MARK + run_text, encoding="utf-8-sig", newline="\r\n")
+    run_cli("amend", fork)
+    assert path.read_bytes() == run_text.replace("\n", "\r\n").encode("utf-8-sig")
+    assert (fork / "run.toml").is_symlink()
 
 
 def test_fork_of_a_corrupt_log_without_approvals_needs_no_further_command(tmp_path):

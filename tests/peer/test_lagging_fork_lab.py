@@ -69,6 +69,14 @@ def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_p
     assert open_evidence(target, None).initial.exclusions == EVIDENCE.exclusions
 
 
+def test_init_approves_no_list_from_the_fork_of_a_lagging_lab(histories, members, tmp_path):
+    holder = fork_peer(histories["grown"][1], tmp_path / "new/b", members)
+    parent, target = histories["backup"][0].directory, tmp_path / "new/lagging"
+    fork_run(parent, 8, target, fetches=True, members_path=holder.directory / "founders.toml")
+    directory = initialize_founder(histories, LocalPeer(target, [], []), members[0])
+    assert load_amendment_approval(directory) is None
+
+
 def test_fork_keeps_the_copies_of_other_labs_exclusions(histories, members, tmp_path):
     parent, key = histories["grown"][1], get_approver_id(members[0])
     copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))

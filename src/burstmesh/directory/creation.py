@@ -28,6 +28,7 @@ from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.approval_files import save_approval
 from burstmesh.directory.invitations import FOUNDING_FILE_NAME
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
 from burstmesh.net.identity import (
@@ -103,11 +104,13 @@ def create_peer_directories(
     corpus_digest: str | None = None,
     invites_founders: bool = False,
     founders_id: str = "",
+    is_list_unconfirmed: bool = False,
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
     `member_manifest_path` replaces the scan of the corpus, which needs the dropped files too.
     A scan must have the founders' `corpus_digest`, if that is known.
+    With `is_list_unconfirmed`, a fork's founder approves no list, and its run.toml keeps the mark.
     """
     if not founders:
         check_list_size(run.amendments)
@@ -136,7 +139,7 @@ def create_peer_directories(
         check_new_members(members, relays=[relay for p in peers for relay in p.config.relays])
 
     texts = {
-        "run.toml": format_run_config(run),
+        "run.toml": (UNCONFIRMED_MARK if is_list_unconfirmed else "") + format_run_config(run),
         MEMBERS_FILE_NAME: format_members(members, membership_step),
     }
     if invites_founders:
@@ -177,7 +180,7 @@ def create_peer_directories(
                     replace_file(peer_directory / file_name, text.encode())
                 if not founders:
                     save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
-                elif is_founding:
+                elif is_founding and not is_list_unconfirmed:
                     _approve_first_step(peer_directory, amendments)
                 # Another directory of this key may issue credentials, and revoke them.
                 (revoke_all_credentials if founders else draw_first_generation)(peer_directory)

@@ -71,6 +71,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
 from burstmesh.directory.startup import lock_directory
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
@@ -475,10 +476,13 @@ def _write_peer_files(
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_shared_locations(source)
     approved, is_uncertain = _select_amendments(stored)
+    # Labs without the record can be the majority of a fork with other members.
+    is_uncertain |= not record and members.fork_point.founding_step == members.fork_point.step
     amendments = relocate_streams(approved, locations)
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
-    run_text = format_run_config(replace(run, amendments=()))
+    mark = UNCONFIRMED_MARK if is_uncertain else ""
+    run_text = mark + format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": run_text + format_amendments(amendments, dropped),
@@ -503,8 +507,6 @@ def _write_peer_files(
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
     if is_uncertain:
         return
-    if not record and members.fork_point.founding_step == members.fork_point.step:
-        return  # Such labs can be the fork's majority, and their list may lack an amendment.
     base = record or log.head
     bases = [record.amendments if record else approved]
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
@@ -555,7 +557,7 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
         "%s: this lab approves no list of amendments for the fork, whose first step therefore "
         "waits. Its run.toml has the list of step %d. Compare that with another member's "
         "`burstmesh amend --list`, edit it if necessary, and run `burstmesh amend` on the fork. "
-        "Do that before a new lab runs `init` with that run.toml, which approves its list. "
+        "Until then, a new lab's `init` with that run.toml approves no list either. "
         "Cause: %s",
         stored.path,
         step,

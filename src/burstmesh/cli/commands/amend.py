@@ -64,6 +64,7 @@ def _approve_run_config(peer_directory: Path) -> None:
     from burstmesh.directory import amendments as files
     from burstmesh.directory.approval_files import load_amendment_approval
     from burstmesh.directory.members import read_membership
+    from burstmesh.directory.unconfirmed_mark import remove_unconfirmed_mark
 
     run, previous = load_run_source(peer_directory), load_amendment_approval(peer_directory)
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)
@@ -78,6 +79,7 @@ def _approve_run_config(peer_directory: Path) -> None:
     )
     committed = files.refresh_committed_amendments(peer_directory, committed, approved)
     _approve_list(peer_directory, committed, approved, member_count)
+    remove_unconfirmed_mark(peer_directory / "run.toml")
 
 
 def _approve_digest(peer_directory: Path, digest: str) -> None:

@@ -69,6 +69,7 @@ def initialize_mesh(
     from burstmesh.cli.fault_tolerance import describe_fault_tolerance
     from burstmesh.data.manifest import Manifest
     from burstmesh.directory.creation import CorpusMismatchError, NewPeer, create_peer_directories
+    from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
     from burstmesh.net.standalone_relay import create_relay_directory
 
     if members_path and not founders_path:
@@ -77,6 +78,8 @@ def initialize_mesh(
         raise InputError("--manifest needs --founders")
     if invites_founders and (founders_path or len(peer_arguments) != 1):
         raise InputError("--invite needs exactly one --peer, and no --founders")
+    # Before the list is read, since `amend` may remove the mark of an edited list meanwhile.
+    is_list_unconfirmed = bool(founders_path) and has_unconfirmed_mark(run_path)
     run = load_run_config(run_path, founders_path=founders_path)
     if manifest_path:
         if run.data.manifest:
@@ -132,6 +135,7 @@ def initialize_mesh(
             load_corpus_digest(founders_path) if founders_path else None,
             invites_founders,
             load_founders_id(founders_path) if founders_path else "",
+            is_list_unconfirmed,
         )
     except (NoMatchError, CorpusMismatchError) as error:
         advice = (
@@ -150,6 +154,11 @@ def initialize_mesh(
             print(f"{path}: start it with `burstmesh peer {path}`")
         else:
             print(f"{path}: send these files to {path.name}, to go beside its {KEY_FILE_NAME}")
+    if is_list_unconfirmed:
+        print(
+            f"{run_path} may lack an amendment, so this lab approves no list. If the fork's first "
+            "step waits, use `burstmesh amend --pending` and `--approve` while its peer runs."
+        )
     peer_directory = directory / peers[0].config.name
     for path in relay_directories:
         create_relay_directory(path, peer_directory)
