@@ -187,13 +187,24 @@ def test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval(tm
     assert load_amendment_approval(tmp_path / "fork").amendments == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost step")
 def test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record(tmp_path):
     remove_votes(directory := create_corrupt_parent(tmp_path))  # As if it had fetched step 4.
     with run_peers([], until_step=4, other_peers=[peer := LocalPeer(directory, [], [])]):
         wait_until(peer.get_status)
     fork_parent(directory, tmp_path / "fork")
     assert load_amendment_approval(tmp_path / "fork") is None
+
+
+def test_fork_ignores_a_dropped_record_that_is_logged_again(tmp_path):
+    remove_votes(directory := create_corrupt_parent(tmp_path, is_amended=False))
+    peers = [LocalPeer(path, [], []) for path in (directory, tmp_path / "mesh/peer-1")]
+    with run_peers(peers, until_step=4):
+        pass
+    assert (directory / "data/dropped-record-4").exists()
+    approve_rate(peers[0], 20)
+    result = run_cli("fork", directory, "--step", 4, "--dir", tmp_path / "fork")
+    assert "dropped" not in result.stderr.replace(str(tmp_path), "")
+    assert load_amendment_approval(tmp_path / "fork").amendments == ()
 
 
 def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):

@@ -524,10 +524,14 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
     is_lone = not has_other_members(log, member_count)
     # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.
-    may_have_lost = not is_lone and log.has_corrupt_tail()
+    has_dropped_tail = not is_lone and log.has_dropped_tail()
+    may_have_lost = has_dropped_tail or (not is_lone and log.has_corrupt_tail())
     if vote and is_lone:  # That vote is a commit.
         step, amendments = vote.step, vote.amendments
-    if defect := find_lost_log_end(stored.path):
+    defect = find_lost_log_end(stored.path)
+    if has_dropped_tail and not defect:
+        defect = f"a start has dropped the corrupt end of the log, after step {log.head.step}"
+    if defect:
         logger.warning(
             "%s: %s. The fork has the amendments of step %d, and lacks any of a later step, so "
             "compare its run.toml with the parent's",

@@ -44,6 +44,8 @@ DISCARDED_NAME = "log-discarded"
 DISCARDED_AMENDMENTS_NAME = "log-discarded-amendments"
 """Only format 3 and earlier wrote these two."""
 UNREADABLE_PREFIX = "unreadable-log-"
+DROPPED_PREFIX = "dropped-record-"
+"""An empty file, whose number is the first step of a corrupt tail that a start has truncated."""
 MAX_APPEND_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds the entries that one `append` writes: those of one message's records."""
 
@@ -295,6 +297,16 @@ class RecordLog:
             self._load()
         if self._unreadable_names:
             raise ReadError(f"cannot read the new copy of the log in {self._directory}")
+
+    def mark_dropped_step(self) -> None:
+        """Durably store the first step of the corrupt tail, before that tail is removed."""
+        name = f"{DROPPED_PREFIX}{self.head.step + 1}"
+        self._directory.truncate(name, 0)
+        self._directory.sync(name)
+
+    def has_dropped_tail(self) -> bool:
+        """Return whether a start has removed a corrupt record whose step is not logged again."""
+        return max(list_numbered_files(self._directory, DROPPED_PREFIX), default=0) > self.head.step
 
     def drop_invalid_tail(self) -> None:
         for name in _NAMES:

@@ -79,6 +79,8 @@ def recover_store(
             rewrite_file(directory, name)
         store = open_store()
         had_corrupt_tail = store.log.has_corrupt_tail()
+        if had_corrupt_tail and has_other_members(store.log, member_count or 1):
+            store.log.mark_dropped_step()  # No vote shows a step that was only fetched.
         _repair_files(store, directory)
         can_fetch = has_other_members(store.log, member_count or 1)
         _log_snapshot_records(store, directory, can_fetch, had_corrupt_tail)
