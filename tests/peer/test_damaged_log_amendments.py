@@ -238,6 +238,34 @@ def test_only_a_successful_amend_removes_the_unconfirmed_mark(tmp_path):
     assert (fork / "run.toml").is_symlink()
 
 
+@pytest.mark.parametrize("decision", ["none", "amended", "withdrawn", "corrupt"])
+def test_fork_of_an_unstarted_fork_approves_no_unconfirmed_list(tmp_path, decision):
+    fork_parent(create_corrupt_parent(tmp_path), fork := tmp_path / "fork")
+    assert load_amendment_approval(fork) is None
+    if decision != "none":
+        approve_rate(LocalPeer(fork, [], []), 4)
+    if decision == "withdrawn":
+        run_cli("amend", fork, "--withdraw")
+    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if decision == "corrupt" else ():
+        (fork / name).write_text("corrupt")
+    output = fork_parent(fork, second_fork := tmp_path / "second")
+    assert load_amendment_approval(second_fork) is None
+    assert has_unconfirmed_mark(second_fork / "run.toml")
+    assert ("from_step = 4" in output) == (decision == "amended")
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+def test_fork_of_a_fork_with_a_confirmed_list_needs_no_further_command(tmp_path, is_started):
+    fork_parent(create_corrupt_parent(tmp_path, is_amended=is_started), fork := tmp_path / "fork")
+    if is_started:
+        approve_rate(peer := LocalPeer(fork, [], ["--workers", "1"]), 4)
+        with run_peers([peer], until_step=4):
+            pass
+    run_cli("fork", fork, "--step", 3 + is_started, "--dir", second_fork := tmp_path / "second")
+    assert len(load_amendment_approval(second_fork).amendments) == is_started
+    assert not has_unconfirmed_mark(second_fork / "run.toml")
+
+
 def test_fork_of_a_corrupt_log_without_approvals_needs_no_further_command(tmp_path):
     remove_votes(directory := create_corrupt_parent(tmp_path, is_amended=False))
     assert "corrupt after step 3" in fork_parent(directory, fork := tmp_path / "fork")

@@ -61,6 +61,7 @@ from burstmesh.directory.amendments import (
 )
 from burstmesh.directory.approval_files import (
     load_all_approvals,
+    load_amendment_approval,
     load_ledger,
     save_approval,
     save_ledger,
@@ -528,6 +529,7 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
     may_have_lost = has_dropped_tail or (not is_lone and log.has_corrupt_tail())
     if vote and is_lone:  # That vote is a commit.
         step, amendments = vote.step, vote.amendments
+    is_unstarted_fork = history.fork_step is not None and step <= history.fork_step
     defect = find_lost_log_end(stored.path)
     if has_dropped_tail and not defect:
         defect = f"a start has dropped the corrupt end of the log, after step {log.head.step}"
@@ -544,6 +546,8 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
+    elif is_unstarted_fork and (difference := _describe_first_approval(stored.path, amendments)):
+        cause = f"this directory is a fork that has logged no step of its own, and {difference}"
     elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):
         with contextlib.suppress(InputError):  # The approvals may be corrupt too.
             if not any(
@@ -568,6 +572,22 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
         cause,
     )
     return amendments, True
+
+
+def _describe_first_approval(path: Path, amendments: Amendments) -> str | None:
+    """Return None if this lab approves `amendments` for the first step of the fork at `path`.
+
+    The log of that fork ends at its step, so it lacks the parent's later amendments.
+    """
+    approval = None
+    with contextlib.suppress(InputError):  # Corrupt approvals must not block the fork.
+        approval = load_amendment_approval(path)
+    if not approval or approval.is_withdrawn:
+        return "this lab approves no list for its first step"
+    if is_equivalent(approval.amendments, amendments):
+        return None
+    list_text = format_amendments(approval.amendments).strip() or "(empty)"
+    return f"this lab approves another list for its first step:\n{list_text}"
 
 
 def _select_listen_address(source: Path, config: PeerConfig, address: str) -> str:
