@@ -52,12 +52,17 @@ A further independent tester (a model) found three defects in that rule. Commit 
 - **Fix:** a lone member's fork has and approves the vote's list.
 - **Test:** `test_fork_of_a_lone_member_takes_the_list_of_its_vote`.
 
-## New labs approve the list of a fork that waits (open)
+## New labs approve the list of a fork that waits
 
 - **Symptom:** two new labs ran `init` with the fork's `run.toml`, formed a majority, and trained without the amendment.
-- **Cause:** a founder's `init` approves the list in `run.toml`, and no file shows that it is uncertain. The warning now names the order of the commands.
-- **Not tried, for lack of time:** a mark in that file, which `amend` removes.
-- **Test:** `test_new_lab_approves_no_list_for_a_fork_that_waits` is expected to fail.
+- **Cause:** a founder's `init` approved the list in `run.toml`, and no file showed that it was uncertain. The same held for the fork of a lagging lab.
+- **Fix:** a fork that approves no list begins its `run.toml` with the comment `# unconfirmed-amendments`. `init --founders` then approves
+  no list, says so, and keeps the comment in its copy. A successful `amend` removes it; `amend --approve` does not, since the file's list stays unchecked.
+- **Cost:** a new lab with such a file runs `amend` or `amend --approve` if the first step needs it, even if the list was corrected by editing alone.
+  `amend` replaces a `run.toml` that has the comment, and makes it readable for every user who can enter its directory.
+- **Limits:** an earlier release's `init` ignores the comment, as does one that reads the file from a pipe. `local` approves the file that it is given, like `amend`.
+- **Tests:** `test_new_lab_approves_no_list_for_a_fork_that_waits`, `test_only_a_successful_amend_removes_the_unconfirmed_mark`,
+  `test_init_approves_no_list_from_the_fork_of_a_lagging_lab`.
 
 A last independent tester (a model) found two more.
 
@@ -67,10 +72,14 @@ A last independent tester (a model) found two more.
 - **Fix:** it applies only with other members.
 - **Test:** `test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval`.
 
-## One start of the peer hides the corrupt tail (open)
+## One start of the peer hid the corrupt tail
 
 - **Symptom:** a lab had only fetched the amendment's step, whose record was then corrupted. After one start without a majority, its fork omitted the amendment silently.
 - **Cause:** the start truncates the log, and no vote shows that step as committed.
 - **Rejected:** waiting whenever a majority has approved another list, which would also delay the ordinary fork of a stopped or diverged run.
-- **Not tried, for lack of time:** storing the dropped step's number until it is logged again.
-- **Test:** `test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record` is expected to fail.
+- **Fix:** before a member of several truncates a corrupt tail, it syncs the empty file `dropped-record-K`. While the log ends below step K,
+  `fork` applies the rule for a corrupt tail. No other command reads that file, so none refuses more than before.
+- **Cost:** one empty file and its sync at such a start. Earlier releases ignore it, and the format version stays.
+- **Limits:** K is the first dropped step, since a corrupt tail does not show its last. A lab that has fetched K again, but not a later
+  dropped step, looks like any lagging lab. So does one whose fetched record was truncated instead of corrupted.
+- **Tests:** `test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record`, `test_fork_ignores_a_dropped_record_that_is_logged_again`.
