@@ -23,6 +23,7 @@ from burstmesh.storage.fork_tag import IDENTITY_NAMES
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import StoredRun, find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
+from burstmesh.training.record import hash_bytes
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
@@ -234,7 +235,8 @@ def test_only_a_successful_amend_removes_the_unconfirmed_mark(tmp_path):
     run_text += amendment_text.format(4)
     path.write_text(UNCONFIRMED_MARK + run_text, encoding="utf-8-sig", newline="\r\n")
     run_cli("amend", fork)
-    assert path.read_bytes() == run_text.replace("\n", "\r\n").encode("utf-8-sig")
+    expected_digest = hash_bytes(run_text.replace("\n", "\r\n").encode("utf-8-sig"))
+    assert hash_bytes(path.read_bytes()) == expected_digest
     assert (fork / "run.toml").is_symlink()
 
 
