@@ -15,6 +15,7 @@ from burstmesh.directory.approval_files import (
     OWN_APPROVALS_FILE_NAME,
     load_amendment_approval,
 )
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.storage.files import DiskDirectory
@@ -22,6 +23,7 @@ from burstmesh.storage.fork_tag import IDENTITY_NAMES
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import StoredRun, find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
+from burstmesh.training.record import hash_bytes
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
@@ -186,7 +188,6 @@ def test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval(tm
     assert load_amendment_approval(tmp_path / "fork").amendments == ()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost step")
 def test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record(tmp_path):
     remove_votes(directory := create_corrupt_parent(tmp_path))  # As if it had fetched step 4.
     with run_peers([], until_step=4, other_peers=[peer := LocalPeer(directory, [], [])]):
@@ -195,7 +196,18 @@ def test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_recor
     assert load_amendment_approval(tmp_path / "fork") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="run.toml shows no uncertainty")
+def test_fork_ignores_a_dropped_record_that_is_logged_again(tmp_path):
+    remove_votes(directory := create_corrupt_parent(tmp_path, is_amended=False))
+    peers = [LocalPeer(path, [], []) for path in (directory, tmp_path / "mesh/peer-1")]
+    with run_peers(peers, until_step=4):
+        pass
+    assert (directory / "data/dropped-record-4").exists()
+    approve_rate(peers[0], 20)
+    result = run_cli("fork", directory, "--step", 4, "--dir", tmp_path / "fork")
+    assert "dropped" not in result.stderr.replace(str(tmp_path), "")
+    assert load_amendment_approval(tmp_path / "fork").amendments == ()
+
+
 def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
     directory = create_corrupt_parent(tmp_path)
     run_cli("keygen", "new", "--dir", tmp_path / "mesh")
@@ -208,6 +220,52 @@ def test_new_lab_approves_no_list_for_a_fork_that_waits(tmp_path):
     options = "--peer", "new=127.0.0.1:1", "--founders", fork / "founders.toml"
     run_cli("init", fork / "run.toml", "--dir", tmp_path / "mesh", *options)
     assert load_amendment_approval(tmp_path / "mesh/new") is None
+    assert has_unconfirmed_mark(tmp_path / "mesh/new/run.toml")  # A further lab may get this copy.
+
+
+def test_only_a_successful_amend_removes_the_unconfirmed_mark(tmp_path):
+    fork_parent(create_corrupt_parent(tmp_path), fork := tmp_path / "fork")
+    path = (fork / "run.toml").rename(tmp_path / "linked.toml")
+    (fork / "run.toml").symlink_to(path)
+    run_text = path.read_text().removeprefix(UNCONFIRMED_MARK)
+    amendment_text = "[[amendments]]\nfrom_step = {}\noptimizer.learning_rate = 0.05\n"
+    path.write_text(UNCONFIRMED_MARK + run_text + amendment_text.format(2))
+    run_cli("amend", fork, expected_status=2)
+    assert has_unconfirmed_mark(path)
+    run_text += amendment_text.format(4)
+    path.write_text(UNCONFIRMED_MARK + run_text, encoding="utf-8-sig", newline="\r\n")
+    run_cli("amend", fork)
+    expected_digest = hash_bytes(run_text.replace("\n", "\r\n").encode("utf-8-sig"))
+    assert hash_bytes(path.read_bytes()) == expected_digest
+    assert (fork / "run.toml").is_symlink()
+
+
+@pytest.mark.parametrize("decision", ["none", "amended", "withdrawn", "corrupt"])
+def test_fork_of_an_unstarted_fork_approves_no_unconfirmed_list(tmp_path, decision):
+    fork_parent(create_corrupt_parent(tmp_path), fork := tmp_path / "fork")
+    assert load_amendment_approval(fork) is None
+    if decision != "none":
+        approve_rate(LocalPeer(fork, [], []), 4)
+    if decision == "withdrawn":
+        run_cli("amend", fork, "--withdraw")
+    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if decision == "corrupt" else ():
+        (fork / name).write_text("corrupt")
+    output = fork_parent(fork, second_fork := tmp_path / "second")
+    assert load_amendment_approval(second_fork) is None
+    assert has_unconfirmed_mark(second_fork / "run.toml")
+    assert ("from_step = 4" in output) == (decision == "amended")
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+def test_fork_of_a_fork_with_a_confirmed_list_needs_no_further_command(tmp_path, is_started):
+    fork_parent(create_corrupt_parent(tmp_path, is_amended=is_started), fork := tmp_path / "fork")
+    if is_started:
+        approve_rate(peer := LocalPeer(fork, [], ["--workers", "1"]), 4)
+        with run_peers([peer], until_step=4):
+            pass
+    run_cli("fork", fork, "--step", 3 + is_started, "--dir", second_fork := tmp_path / "second")
+    assert len(load_amendment_approval(second_fork).amendments) == is_started
+    assert not has_unconfirmed_mark(second_fork / "run.toml")
 
 
 def test_fork_of_a_corrupt_log_without_approvals_needs_no_further_command(tmp_path):

@@ -61,6 +61,7 @@ from burstmesh.directory.amendments import (
 )
 from burstmesh.directory.approval_files import (
     load_all_approvals,
+    load_amendment_approval,
     load_ledger,
     save_approval,
     save_ledger,
@@ -71,6 +72,7 @@ from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
 from burstmesh.directory.startup import lock_directory
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, sync_path
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
@@ -475,10 +477,13 @@ def _write_peer_files(
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_shared_locations(source)
     approved, is_uncertain = _select_amendments(stored)
+    # Labs without the record can be the majority of a fork with other members.
+    is_uncertain |= not record and members.fork_point.founding_step == members.fork_point.step
     amendments = relocate_streams(approved, locations)
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
-    run_text = format_run_config(replace(run, amendments=()))
+    mark = UNCONFIRMED_MARK if is_uncertain else ""
+    run_text = mark + format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": run_text + format_amendments(amendments, dropped),
@@ -503,8 +508,6 @@ def _write_peer_files(
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
     if is_uncertain:
         return
-    if not record and members.fork_point.founding_step == members.fork_point.step:
-        return  # Such labs can be the fork's majority, and their list may lack an amendment.
     base = record or log.head
     bases = [record.amendments if record else approved]
     # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
@@ -522,10 +525,15 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
     is_lone = not has_other_members(log, member_count)
     # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.
-    may_have_lost = not is_lone and log.has_corrupt_tail()
+    has_dropped_tail = not is_lone and log.has_dropped_tail()
+    may_have_lost = has_dropped_tail or (not is_lone and log.has_corrupt_tail())
     if vote and is_lone:  # That vote is a commit.
         step, amendments = vote.step, vote.amendments
-    if defect := find_lost_log_end(stored.path):
+    is_unstarted_fork = history.fork_step is not None and step <= history.fork_step
+    defect = find_lost_log_end(stored.path)
+    if has_dropped_tail and not defect:
+        defect = f"a start has dropped the corrupt end of the log, after step {log.head.step}"
+    if defect:
         logger.warning(
             "%s: %s. The fork has the amendments of step %d, and lacks any of a later step, so "
             "compare its run.toml with the parent's",
@@ -538,6 +546,8 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
+    elif is_unstarted_fork and (difference := _describe_first_approval(stored.path, amendments)):
+        cause = f"this directory is a fork that has logged no step of its own, and {difference}"
     elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):
         with contextlib.suppress(InputError):  # The approvals may be corrupt too.
             if not any(
@@ -555,13 +565,29 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
         "%s: this lab approves no list of amendments for the fork, whose first step therefore "
         "waits. Its run.toml has the list of step %d. Compare that with another member's "
         "`burstmesh amend --list`, edit it if necessary, and run `burstmesh amend` on the fork. "
-        "Do that before a new lab runs `init` with that run.toml, which approves its list. "
+        "Until then, a new lab's `init` with that run.toml approves no list either. "
         "Cause: %s",
         stored.path,
         step,
         cause,
     )
     return amendments, True
+
+
+def _describe_first_approval(path: Path, amendments: Amendments) -> str | None:
+    """Return None if this lab approves `amendments` for the first step of the fork at `path`.
+
+    The log of that fork ends at its step, so it lacks the parent's later amendments.
+    """
+    approval = None
+    with contextlib.suppress(InputError):  # Corrupt approvals must not block the fork.
+        approval = load_amendment_approval(path)
+    if not approval or approval.is_withdrawn:
+        return "this lab approves no list for its first step"
+    if is_equivalent(approval.amendments, amendments):
+        return None
+    list_text = format_amendments(approval.amendments).strip() or "(empty)"
+    return f"this lab approves another list for its first step:\n{list_text}"
 
 
 def _select_listen_address(source: Path, config: PeerConfig, address: str) -> str:
