@@ -15,6 +15,5 @@
 - **Independent check.** A tester (a model) ran five load runs with 155 reboots and 41 restores, and about 350 usable simulator seeds on each commit. Nothing stalled, and late retractions were as frequent as before.
   - The new fields changed mesh protocol 6 in place. A peer of the unreleased commit 86621c8c links and ignores them, and a retracted sum then committed in 3 of 3 runs.
     Releases have other protocol versions, and are refused. The changelog tells such meshes to stop all peers for the upgrade.
-  - In the simulator, with or without this fix, a new leader can propose a dropped proposal's chunks anew, although they were retracted. That is a case of [the late retraction](majority-misses-retraction.md).
-    Not tried: a leader without a record starts the next epoch if the current one is above 0 and has such chunks.
+  - In the simulator, with or without this fix, a new leader can propose a dropped proposal's chunks anew, although they were retracted. That has [its own entry](new-leader-proposes-retracted-chunks.md).
   - Two mutants of `_get_highest_epoch` survived, so that tester's `test_a_withdrawal_exceeds_the_pending_one_of_the_previous_process` is added. Three that drop one route of a withdrawal's propagation survived the two new test files too.

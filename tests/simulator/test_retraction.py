@@ -342,6 +342,39 @@ def test_the_chunks_of_a_proposal_have_unknown_contributors_in_a_later_epoch():
     assert step.epoch == 1
 
 
+def test_a_new_leader_does_not_propose_the_retracted_chunks_of_a_dropped_proposal():
+    """The followers know the proposal, and the leader stops before they have voted."""
+    lab = FaultyLab(3, is_leader=False)
+    followers = [peer for peer in lab.simulation.peers.values() if peer is not lab.leader]
+    for peer in followers:
+        peer.node.consensus.mark_stored = lambda record, is_reproduced: None
+    lab.wait_until(lambda: all(peer.node.decision.get_record() for peer in followers))
+    record = lab.leader.node.consensus.proposal.record
+    assert record.step == lab.step
+    lab.accuse_host(is_verdict=True)
+    steps = [peer.node.steps.get_step(lab.step) for peer in followers]
+    lab.wait_until(lambda: all(step.epoch and step.is_complete for step in steps))
+    lab.leader.stop()
+    lab.wait_until(lambda: any(peer.node.consensus.is_leader for peer in followers))
+    for peer in followers:
+        assert not peer.node.consensus.accepted_step
+        del peer.node.consensus.mark_stored
+    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
+    assert lab.simulation.checker.records[lab.step - 1].gradient_hashes != record.gradient_hashes
+
+
+def test_a_new_leader_replaces_the_chunks_of_a_dropped_proposal_only_once():
+    """A member that the leader does not reach keeps the proposal, and adds them to each epoch."""
+    lab = FaultyLab(3, is_leader=True, is_healthy=True)
+    step = lab.leader.node.steps.get_step(lab.step)
+    step.request_retraction()
+    for _ in range(4):
+        step.holds.add_contributor(UNKNOWN_CONTRIBUTOR)
+        lab.leader.node.driver.decide_step()
+    assert step.epoch == 2
+    lab.finish_run()
+
+
 def test_a_host_that_is_accused_after_every_delivery_retracts_a_step_only_once():
     lab = FaultyLab(2, is_leader=False, is_healthy=True)
     node, retracted_steps = lab.peer.node, []

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from burstmesh.mesh.all_reduce import AllReduce
-from burstmesh.mesh.holds import StepHolds
+from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR, StepHolds
 from burstmesh.mesh.messages import Heartbeat, HoldId, HoldSet, Plan, ShardRange, StepReport
 from burstmesh.training.partial import CheckedPartial, StepId
 
@@ -64,6 +64,7 @@ class MeshStep:
         self._next_epoch = 0
         self._fresh_epoch: int | None = None
         """The latest epoch that certainly has no sum of this peer's previous process."""
+        self._has_retracted_record_chunks = False
         self._reporting_names: set[str] = set()
         self._hold_ids = hold_ids
         self._create_all_reduce = create_all_reduce
@@ -104,6 +105,18 @@ class MeshStep:
         increment = 1 + number % MAX_EPOCH_INCREMENT
         self._fresh_epoch = _get_highest_epoch(self._next_epoch, self.holds.known) + increment
         self.holds.merge_withdrawals(frozenset([(name, self._fresh_epoch)]))
+
+    def retract_record_chunks(self) -> bool:
+        """Request a new epoch if a record's chunks may have outlasted a retraction. Return if so.
+
+        This happens once, since a member that keeps the record adds its chunks to every epoch.
+        """
+        has_chunks = (UNKNOWN_CONTRIBUTOR, 0) in self.holds.known.contributor_ids
+        if not (self.epoch and has_chunks) or self._has_retracted_record_chunks:
+            return False
+        self._has_retracted_record_chunks = True
+        self.request_retraction()
+        return True
 
     def request_epoch(self, epoch: int) -> None:
         self._next_epoch = max(self._next_epoch, epoch)

@@ -346,6 +346,8 @@ class StepDriver:
             if epoch > step.epoch:
                 logger.info("step %d: %s withdraws its sums after a restart", step.number, name)
                 step.request_epoch(epoch)
+        if can_propose and step.retract_record_chunks():
+            logger.info("step %d: discarding the chunks of a dropped proposal", step.number)
 
     def _retract_inherited_steps(self) -> None:
         """Until this peer has recovered, each member's first heartbeat can show further ones."""
