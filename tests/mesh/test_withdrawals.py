@@ -7,12 +7,9 @@ from msgspec.structs import replace
 
 from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR, StepHolds
 from burstmesh.mesh.messages import FinishedChunk, Heartbeat, HoldSet, PoolSum, StepReport
-from burstmesh.mesh.planning.withdrawals import EXCLUSION_AGE_RATIO
-from tests.mesh.test_planner import Leader, create_capacity
 from tests.support.lab_model import Lab, ModelMesh
 
 UPTIME_S = 3.0
-AGE_S = 5.0
 WITHDRAWALS = frozenset([("absent", 10)])
 
 
@@ -46,7 +43,10 @@ def test_a_crash_loop_does_not_stop_the_majority(gradient_delay, worker_count, c
     assert mesh.step - first_step >= 3
 
 
-@pytest.mark.parametrize("must_recover", [False, True])
+@pytest.mark.parametrize(
+    "must_recover",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=TimeoutError))],
+)
 def test_a_crash_loop_that_delivers_sums_does_not_stop_the_majority(must_recover):
     """Each process of the lab gets shards of the step, and the next one withdraws their sums."""
     labs = [Lab(link_share=0.3, shard_s=2, transfer_s=0.5) for _ in range(3)]
@@ -62,56 +62,6 @@ def test_a_crash_loop_that_delivers_sums_does_not_stop_the_majority(must_recover
     assert mesh.world.counters["retraction"] or not must_recover
     if mesh.step - first_step < 3:
         raise TimeoutError(f"only {mesh.step - first_step} steps have committed")
-
-
-def announce_withdrawal(leader, name, epoch, is_started=True):
-    """Give the leader's report of step 1 a withdrawal, and return that lab's shard count."""
-    holds = HoldSet(withdrawals=frozenset([(name, epoch)]))
-    leader.change_heartbeat("a", steps={1: StepReport(epoch=epoch * is_started, holds=holds)})
-    return leader.revise_plan(0.1).count_shards(name)
-
-
-def start_step(core_counts):
-    leader = Leader(core_counts)
-    leader.revise_plan()
-    leader.revise_plan(0.1)
-    leader.revise_plan(AGE_S)
-    return leader
-
-
-@pytest.mark.parametrize("is_started", [False, True])
-def test_a_lab_leaves_only_a_step_that_its_withdrawal_has_restarted(is_started):
-    leader = start_step([8, 8, 8])
-    assert bool(announce_withdrawal(leader, "c", 10, is_started)) != is_started
-    assert ("c" in leader.plans[1].owners) != is_started
-    assert leader.plans[2].count_shards("c")
-
-
-@pytest.mark.parametrize(("core_counts", "name"), [([0, 0, 8], "c"), ([8, 8, 8], "a")])
-def test_the_only_pool_and_the_leader_keep_their_shards_after_withdrawals(core_counts, name):
-    leader = start_step(core_counts)
-    assert all(announce_withdrawal(leader, name, epoch) for epoch in range(10, 30))
-
-
-def test_a_large_lab_leaves_a_step_only_after_several_withdrawals():
-    leader = start_step([4, 4, 24])
-    has_shards = [bool(announce_withdrawal(leader, "c", epoch)) for epoch in (10, 10, 20, 30)]
-    assert has_shards == [True, True, True, False]
-
-
-def test_an_excluded_lab_computes_once_the_others_have_no_workers():
-    leader = start_step([8, 8, 8])
-    assert not announce_withdrawal(leader, "c", 10)
-    del leader.peers["b"]
-    leader.change_heartbeat("a", capacity=create_capacity(0))
-    assert leader.revise_plan(0.1).count_shards("c")
-
-
-def test_an_excluded_lab_computes_if_the_workers_of_the_others_deliver_nothing():
-    leader = start_step([8, 8, 8])
-    assert not announce_withdrawal(leader, "c", 10)
-    assert not leader.revise_plan(EXCLUSION_AGE_RATIO * AGE_S - 1).count_shards("c")
-    assert any(leader.revise_plan(1.0).count_shards("c") for _ in range(100))
 
 
 def test_a_withdrawal_covers_only_the_earlier_sums_of_its_member():

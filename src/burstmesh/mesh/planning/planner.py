@@ -3,8 +3,7 @@
 Each step gets one plan, a step ahead. Until a peer has begun it, the plan is checked again when a
 lab, pool or link comes or goes, and when the previous step's shards are computed. A step in
 progress is only repaired: a failed peer's chunks move, `StepRepair` moves or repeats shards, and
-everything else stays. One end of a lost link (`DeliveryMonitor`) is treated like a failed lab,
-and so is a lab whose withdrawal has restarted the step (`WithdrawalMonitor`).
+everything else stays. One end of a lost link (`DeliveryMonitor`) is treated like a failed lab.
 """
 
 import math
@@ -39,7 +38,6 @@ from burstmesh.mesh.planning.step_model import (
     estimate_step_s,
 )
 from burstmesh.mesh.planning.step_times import StepTimes
-from burstmesh.mesh.planning.withdrawals import WithdrawalMonitor
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
@@ -76,7 +74,6 @@ class Planner:
         self.is_leader_late = False
         """The latest revision found that the step waits for the leader's own links."""
         self._deliveries = DeliveryMonitor()
-        self._withdrawals = WithdrawalMonitor()
         self._runtime = runtime
         self._run = run
         self._get_plans = get_plans
@@ -133,7 +130,6 @@ class Planner:
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._conditions = {step: c for step, c in self._conditions.items() if step >= first_step}
         self._times.record_commit(first_step - 1, now)
-        self._withdrawals.close_steps(first_step)
         self._provisional_steps = {s for s in self._provisional_steps if s >= first_step - 1}
         is_large = sum(h.pool.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
         self._pool_names = {
@@ -171,7 +167,6 @@ class Planner:
                 self.is_leader_late = leader in self._check_deliveries(plan, usable, workload)
             excluded = self._deliveries.find_excluded_labs(usable, workload.majority, now)
             usable = {n: h for n, h in usable.items() if n == leader or n not in excluded}
-            usable = self._omit_withdrawing(step, usable, leader)
             work: Work
             if plan and plan.assignments and is_begun and step not in self._provisional_steps:
                 work = self._repair_step(plan, usable, workload, leader)
@@ -193,14 +188,6 @@ class Planner:
                 plans[step] = replace(revised, version=(ballot, sequence + 1))
                 revised_plans.append(plans[step])
         return revised_plans
-
-    def _omit_withdrawing(self, step: int, usable: Heartbeats, leader: str) -> dict[str, Heartbeat]:
-        now = self._runtime.get_time()
-        if self._times.has_age(step):
-            age_s = self._times.get_age_s(step, now)
-            self._withdrawals.record_epoch(step, usable[leader], age_s, now)
-        excluded = self._withdrawals.find_excluded_labs(step, usable, now)
-        return {n: h for n, h in usable.items() if n == leader or n not in excluded}
 
     def _estimate_workload(self, step: int, member_count: int, gradient_bytes: int) -> Workload:
         shard_count, majority = self._run.get_shard_count(step), get_majority(member_count)

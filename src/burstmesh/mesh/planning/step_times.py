@@ -46,9 +46,6 @@ class StepTimes:
     def record_repair(self, step: int) -> None:
         self._repaired_steps.add(step)
 
-    def has_age(self, step: int) -> bool:
-        return step in self.predictions_s and step in self._begun_at
-
     def get_age_s(self, step: int, now: float) -> float:
         """Return the time since `step` began, without outages."""
         usual_s = max(self.predictions_s[step], mean(self._durations_s))
