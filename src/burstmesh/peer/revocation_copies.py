@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
-from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id, load_founders_id
+from burstmesh.config.members import FOUNDERS_FILE_NAME, Member, load_fork_id, load_founders_id
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
@@ -29,6 +29,10 @@ from burstmesh.peer.vote_digest import (
 from burstmesh.training.record import hash_bytes
 
 
+def get_ledger_key(member: Member) -> str:
+    return f"{get_approver_id(member)}/revocations"
+
+
 def _replace_volatile_file(path: Path, content: bytes) -> None:
     """The event thread calls this, and /dev/shm needs no fsync."""
     (temporary_path := path.with_name(f".{path.name}")).write_bytes(content)
@@ -41,7 +45,7 @@ class RevocationCopies:
     def __init__(self, directory: Path, fork_id: str | None = None) -> None:
         self.directory = directory
         self.fork_id = load_fork_id(directory / FOUNDERS_FILE_NAME) if fork_id is None else fork_id
-        self.ledger_key = f"{get_approver_id(load_own_member(directory))}/revocations"
+        self.ledger_key = get_ledger_key(load_own_member(directory))
         # Another member, fork or mesh may have had this path.
         founders_id = load_founders_id(directory / FOUNDERS_FILE_NAME)
         owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}{founders_id}".encode()).hex()[:32]

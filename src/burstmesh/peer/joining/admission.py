@@ -21,6 +21,7 @@ from burstmesh.config.members import (
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.approval_files import (
     create_decision,
+    load_ledger,
     load_member_approval,
     load_own_member,
 )
@@ -44,6 +45,7 @@ from burstmesh.peer.control.client import submit_request
 from burstmesh.peer.control.requests import RedeemInvitation, SaveInvitation
 from burstmesh.peer.joining.messages import JoinRequest, Offer
 from burstmesh.peer.joining.run_files import collect_run_files
+from burstmesh.peer.revocation_copies import get_ledger_key
 from burstmesh.peer.token_markers import is_suspended, remove_marker
 
 _SUSPENSION_ADVICE = (
@@ -115,6 +117,8 @@ def admit_guest(
     if needs_run:
         run, paths = collect_run_files(peer_directory)
         run.file_names = [name for name in run.file_names if name not in request.present_names]
+        copy = load_ledger(peer_directory).hosts.get(get_ledger_key(member))
+        run.revocations, run.is_new_member = copy.content if copy else b"", not is_member
     if not invitation.redemption:
         _redeem_invitation(peer_directory, invitation, redemption)
     remove_marker(replace(invitation, redemption=redemption), keeps_current=True)
