@@ -7,7 +7,12 @@ from unittest.mock import Mock
 import pytest
 
 from burstmesh.config.launcher import LauncherConfig
-from burstmesh.config.members import load_founders_id
+from burstmesh.config.members import (
+    format_members,
+    load_founders_id,
+    load_members,
+    load_membership_step,
+)
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.net import revocation_file
 from burstmesh.net.revocation_file import (
@@ -21,11 +26,13 @@ from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.peer.worker_access import WorkerAccess
 from tests.net import test_revocation
 from tests.peer.test_approvals import create_mesh
+from tests.peer.test_lone_address import train_until
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command, copy_directory
 from tests.support.meshes import wait_until
 from tests.support.running_peers import kill_peer, wait_for_status
+from tests.support.runs import run_cli
 
 
 def revoke_after_backup(directory, tmp_path, revokes_all):
@@ -84,6 +91,29 @@ def test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy(depl
     assert dial_pool(a, revoked, reports_deferral=True) == "deferred"
     b.start()
     assert dial_pool(a, revoked) == "revoked"
+
+
+@pytest.mark.parametrize("has_record_hash", [True, False], ids=["own_change", "old_copy"])
+def test_lone_member_admits_workers_before_it_recomputes_its_own_change(
+    deployment, tmp_path, has_record_hash
+):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    directory = deployment.directory / "a"
+    run_cli("members", "replace", directory, "a", "--address", reserve_address())
+    valid, revoked = (issue_credential(directory, tmp_path / name) for name in ("valid", "revoked"))
+    train_until(directory, 0)
+    copy_directory(directory / "data", tmp_path / "backup")
+    train_until(directory, 3)
+    call_command("credential", directory, "--revoke", revoked)
+    copy_directory(tmp_path / "backup", directory / "data")
+    path = directory / "members.toml"
+    assert load_membership_step(path) == 1
+    if not has_record_hash:  # As after the notice of another member, which may hold a copy.
+        path.write_text(format_members(load_members(path), 1))
+    peer = deployment.start_peer("a", worker_count=0)
+    wait_for_status(peer, lambda status: status.step == 0 and not status.is_current)
+    results = [dial_pool(peer, path, reports_deferral=True) for path in (revoked, valid)]
+    assert results == (["revoked", "admitted"] if has_record_hash else 2 * ["deferred"])
 
 
 def test_credential_file_is_renewed_only_with_the_members_copy(tmp_path):

@@ -106,7 +106,7 @@ class RevocationReplica:
         known, self._content = copies.list_copies(ledger.approvals), b""
         content = self._content = merge_revocations(copies.directory, known)
         revocations = build_revocations(copies.directory, content, copies.fork_id)
-        self.is_merged |= ledger.is_current
+        self.is_merged |= ledger.is_current or self._has_pinned_lone_change()
         if find_digest_directory(copies.directory):  # Otherwise the vote file creates it soon.
             copies.save_copy(content, self.is_merged)
         has_entries = revocations.generation or revocations.digests
@@ -128,3 +128,13 @@ class RevocationReplica:
                 if merge_revocations(directory, ()) != self._content:
                     write_file(directory / REVOCATIONS_FILE_NAME, self._content)
                 self._saved_content = self._content
+
+    def _has_pinned_lone_change(self) -> bool:
+        """Return whether the latest known change of members leaves no other holder of a copy.
+
+        This peer may need workers to recompute that step before it can recover. An old copy of a
+        mesh's member also pins only itself, but without the record's hash.
+        """
+        membership = self._node.membership
+        step = max(membership.pinned_members_step, membership.announced_step)
+        return len(membership.pinned_members) == 1 and bool(membership.get_pinned_record_hash(step))
