@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
-from burstmesh.config.members import FOUNDERS_FILE_NAME, load_fork_id, load_founders_id
+from burstmesh.config.members import FOUNDERS_FILE_NAME, Member, load_fork_id, load_founders_id
 from burstmesh.directory.approval_files import load_own_member
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
@@ -29,6 +29,10 @@ from burstmesh.peer.vote_digest import (
 from burstmesh.training.record import hash_bytes
 
 
+def get_ledger_key(member: Member) -> str:
+    return f"{get_approver_id(member)}/revocations"
+
+
 def _replace_volatile_file(path: Path, content: bytes) -> None:
     """The event thread calls this, and /dev/shm needs no fsync."""
     (temporary_path := path.with_name(f".{path.name}")).write_bytes(content)
@@ -41,7 +45,7 @@ class RevocationCopies:
     def __init__(self, directory: Path, fork_id: str | None = None) -> None:
         self.directory = directory
         self.fork_id = load_fork_id(directory / FOUNDERS_FILE_NAME) if fork_id is None else fork_id
-        self.ledger_key = f"{get_approver_id(load_own_member(directory))}/revocations"
+        self.ledger_key = get_ledger_key(load_own_member(directory))
         # Another member, fork or mesh may have had this path.
         founders_id = load_founders_id(directory / FOUNDERS_FILE_NAME)
         owner_id = hash_bytes(f"{self.ledger_key} {self.fork_id}{founders_id}".encode()).hex()[:32]
@@ -102,7 +106,7 @@ class RevocationReplica:
         known, self._content = copies.list_copies(ledger.approvals), b""
         content = self._content = merge_revocations(copies.directory, known)
         revocations = build_revocations(copies.directory, content, copies.fork_id)
-        self.is_merged |= ledger.is_current
+        self.is_merged |= ledger.is_current or self._has_pinned_lone_change()
         if find_digest_directory(copies.directory):  # Otherwise the vote file creates it soon.
             copies.save_copy(content, self.is_merged)
         has_entries = revocations.generation or revocations.digests
@@ -124,3 +128,13 @@ class RevocationReplica:
                 if merge_revocations(directory, ()) != self._content:
                     write_file(directory / REVOCATIONS_FILE_NAME, self._content)
                 self._saved_content = self._content
+
+    def _has_pinned_lone_change(self) -> bool:
+        """Return whether the latest known change of members leaves no other holder of a copy.
+
+        This peer may need workers to recompute that step before it can recover. An old copy of a
+        mesh's member also pins only itself, but without the record's hash.
+        """
+        membership = self._node.membership
+        step = max(membership.pinned_members_step, membership.announced_step)
+        return len(membership.pinned_members) == 1 and bool(membership.get_pinned_record_hash(step))
