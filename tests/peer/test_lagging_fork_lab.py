@@ -11,12 +11,13 @@ from burstmesh.config.approvals import (
     EvidenceCopy,
     get_approver_id,
 )
-from burstmesh.config.members import load_fork_id, load_members
+from burstmesh.config.members import Member, format_members, load_fork_id, load_members
 from burstmesh.directory.approval_files import load_amendment_approval, load_ledger, save_ledger
 from burstmesh.directory.fork import fork_run
 from burstmesh.directory.host_evidence import open_evidence
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
+from burstmesh.net.identity import create_member_credential
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.pool.evidence import Exclusion, HostEvidence
 from burstmesh.transfer.messages import Host
@@ -100,3 +101,18 @@ def test_approval_of_init_counts_for_the_first_step_of_a_fork_only(histories, me
     assert approval.sequence < load_amendment_approval(holder.directory).sequence
     assert approval.is_outstanding(AmendmentHistory(8, approval.amendments[:-1], {0: ()}, 8))
     assert not approval.is_outstanding(AmendmentHistory(9, approval.amendments[:-1], {0: ()}, 8))
+
+
+@pytest.mark.parametrize("change", ["replaced", "removed", "added"])
+def test_plain_fork_keeps_the_exclusions_of_a_lab_that_can_join_it(histories, tmp_path, change):
+    parent = histories["grown"][1].directory
+    *others, last = load_members(parent / "members.toml")
+    name = "d" if change == "added" else last.name
+    lab = Member(name=name, certificate=create_member_credential(name).certificate)
+    latest = {"replaced": [*others, lab], "removed": others, "added": [*others, last, lab]}[change]
+    (parent / "members.toml").write_text(format_members(latest, 9))
+    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))
+    save_ledger(parent, ApprovalSet(hosts={get_approver_id(lab): copy}))
+    fork_run(parent, 8, target := tmp_path / "new/b")
+    assert name not in [member.name for member in load_members(target / "members.toml")]
+    assert load_ledger(target).hosts == {get_approver_id(lab): copy}

@@ -504,7 +504,10 @@ def _write_peer_files(
     save_creation_id(directory)
     # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
     copies = load_ledger(source).hosts
-    keys = [key for key in copies if any(is_approver_id(key, m.name) for m in members.pinned)]
+    # So does one that joins the fork later, since its key was not a member's at the fork's step.
+    names = {member.name for member in (*members.pinned, *load_members(source / MEMBERS_FILE_NAME))}
+    names.update(members.departed_names)
+    keys = [key for key in copies if any(is_approver_id(key, name) for name in names)]
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
     if is_uncertain:
         return
