@@ -66,7 +66,7 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
     if not (found := find_data(path)):
         return CommittedAmendments(0, ())
     view = open_log_view(path)
-    log = RecordLog(view, found[1].fingerprint)
+    log = RecordLog(view, found[1].fingerprint, found[1].founding_step)
     merge_lone_vote(view, log)
     accepted = decode_vote_state(VoteFile(view, None)).accepted if counts_vote else None
     step = log.last_reported_step
@@ -89,7 +89,7 @@ def read_amendment_history(path: Path) -> AmendmentHistory:
     fork_step = _find_fork_step(path)
     if not (found := find_data(path)):
         return AmendmentHistory(0, (), {0: ()}, fork_step)
-    log = RecordLog(view := open_log_view(path), found[1].fingerprint)
+    log = RecordLog(view := open_log_view(path), found[1].fingerprint, found[1].founding_step)
     merge_lone_vote(view, log)
     changes, amendments = log.list_amendment_changes(log.head.step), read_reported_amendments(log)
     if amendments != log.read_amendments():

@@ -346,7 +346,8 @@ def find_lost_log_end(path: Path) -> str | None:
     """Describe why the log under `path` may end before the step from which its peer resumes."""
     if not (found := find_data(path, is_strict=True)):
         return None
-    log = RecordLog(view := DirectoryView(found[0].path), found[1].fingerprint)
+    view = DirectoryView(found[0].path)
+    log = RecordLog(view, found[1].fingerprint, found[1].founding_step)
     merge_lone_vote(view, log)
     # A member of several ignores a later snapshot that is left over beside a restored backup.
     is_lone = _is_lone_member(view, log)
@@ -359,6 +360,6 @@ def check_log(path: Path) -> None:
     """Raise InputError if the log under `path` lacks a step that it has held."""
     if found := find_data(path, is_strict=True):
         view = DirectoryView(found[0].path)
-        log = RecordLog(view, found[1].fingerprint)
+        log = RecordLog(view, found[1].fingerprint, found[1].founding_step)
         if defect := find_log_defect(path, view, log, partial(_is_foreign_snapshot, path)):
             raise InputError(f"{path}: {defect}")
