@@ -59,7 +59,8 @@ A further independent tester (a model) found three defects in that rule. Commit 
 - **Fix:** a fork that approves no list begins its `run.toml` with the comment `# unconfirmed-amendments`. `init --founders` then approves
   no list, says so, and keeps the comment in its copy. A successful `amend` removes it; `amend --approve` does not, since the file's list stays unchecked.
 - **Cost:** a new lab with such a file runs `amend` or `amend --approve` if the first step needs it, even if the list was corrected by editing alone.
-  `amend` replaces a `run.toml` that has the comment, and makes it readable for every user who can enter its directory.
+  `amend` replaces a `run.toml` that has the comment, and keeps its mode and owner. If it cannot keep them, it warns and leaves the comment.
+- **Corrected:** the first version made a private `run.toml` readable for every user. The tests are in `tests/cli/test_unconfirmed_mark.py`.
 - **Limits:** an earlier release's `init` ignores the comment, as does one that reads the file from a pipe. `local` approves the file that it is given, like `amend`.
 - **Tests:** `test_new_lab_approves_no_list_for_a_fork_that_waits`, `test_only_a_successful_amend_removes_the_unconfirmed_mark`,
   `test_init_approves_no_list_from_the_fork_of_a_lagging_lab`.

@@ -4,11 +4,13 @@ It is a TOML comment, so it enters no fingerprint, and earlier releases still lo
 """
 
 import logging
+import os
 import re
+import shutil
 from pathlib import Path
 
 from burstmesh.config.file_reads import retry_read
-from burstmesh.durable_files import replace_shared_file
+from burstmesh.durable_files import write_atomically
 from burstmesh.errors import InputError
 
 UNCONFIRMED_MARK = (
@@ -33,6 +35,15 @@ def remove_unconfirmed_mark(run_path: Path) -> None:
     try:
         content, mark_count = re.subn(_MARK_PATTERN, b"", run_path.read_bytes())
         if mark_count:
-            replace_shared_file(run_path.resolve(), content)
+            _replace_content(run_path.resolve(), content)
     except (OSError, InputError) as error:
         logger.warning("cannot remove the line `# unconfirmed-amendments`: %s", error)
+
+
+def _replace_content(path: Path, content: bytes) -> None:
+    """Keep the owner, group, mode and ACL of `path`, or raise InputError and leave it unchanged."""
+    status = path.stat()
+    with write_atomically(path, mode=0o600) as stream:
+        os.fchown(stream.fileno(), status.st_uid, status.st_gid)
+        shutil.copystat(path, stream.name)
+        stream.write(content)
