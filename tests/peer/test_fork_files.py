@@ -27,11 +27,8 @@ def test_lab_whose_log_ends_before_the_step_counts_for_the_first_step(tmp_path):
     with run_peers([first, second], until_step=3):
         pass
     forks = [fork_peer(first, 3), fork_peer(late, 3, fetches=True)]
-    approval = load_amendment_approval(forks[1].directory)
-    assert approval.amendments == ()
-    # `amend` renews it, also for a run without amendments.
-    for path in forks[1].directory.glob("*approvals.json"):
-        path.unlink()
+    assert load_amendment_approval(forks[1].directory) is None  # It may have missed a list.
+    # `amend` saves one, also for a run without amendments.
     run_cli("amend", forks[1].directory)
     assert load_amendment_approval(forks[1].directory).amendments == ()
 

@@ -476,7 +476,8 @@ def _write_peer_files(
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_shared_locations(source)
-    approved, is_uncertain = _select_amendments(stored)
+    unlogged_step = 0 if record else members.fork_point.step
+    approved, is_uncertain = _select_amendments(stored, unlogged_step)
     # Labs without the record can be the majority of a fork with other members.
     is_uncertain |= not record and members.fork_point.founding_step == members.fork_point.step
     amendments = relocate_streams(approved, locations)
@@ -518,8 +519,11 @@ def _write_peer_files(
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
 
 
-def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
-    """Return the latest list known to be committed, and whether a later step may have another."""
+def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amendments, bool]:
+    """Return the latest list known to be committed, and whether a later step may have another.
+
+    `unlogged_step` is the fork's step, if the log lacks its record.
+    """
     votes = read_stored_vote_state(stored.view)  # Before the log, which a running peer extends.
     history = read_amendment_history(stored.path)
     ending_list = read_ending_list(stored.path, history)
@@ -549,6 +553,8 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
+    elif unlogged_step > (vote.step if vote else step):  # Restored labs can be a majority.
+        cause = f"this lab has neither logged nor voted for step {unlogged_step}"
     elif is_unstarted_fork and (difference := _describe_first_approval(stored.path, amendments)):
         cause = f"this directory is a fork that has logged no step of its own, and {difference}"
     elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):
