@@ -2,12 +2,17 @@
 
 import shutil
 
+import pytest
+
+from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
+from tests.peer.test_amended_sources import format_mixture, write_tokens
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.support.meshes import run_peers
+from tests.support.runs import append_text, run_cli, write_run
 
 
 def test_restored_lab_approves_no_list_for_a_fork_after_its_log(tmp_path, caplog):
@@ -38,3 +43,38 @@ def test_lab_that_has_only_voted_for_the_step_of_a_fork_approves_its_list(tmp_pa
     log_path.write_bytes(content)
     assert len(read_steps(voter.directory)) == 2
     assert load_amendment_approval(fork_peer(voter, 3, fetches=True).directory).amendments == ()
+
+
+def format_source(path, from_step=4):
+    return format_mixture(from_step, f'name = "code", files = "{path}"')
+
+
+@pytest.mark.parametrize("change", [None, "proposal", "other-tokens", "deleted-source"])
+def test_founder_approves_exactly_the_initial_amendments(tmp_path, change):
+    run_path, mesh = write_run(tmp_path, steps=12), tmp_path / "mesh"
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    append_text(run_path, format_source(source_path))
+    run_cli("init", run_path, "--dir", mesh, "--peer", "a=127.0.0.1:1", "--peer", "b")
+    (directory := tmp_path / "lab/b").mkdir(parents=True)
+    for name in ("key.pem", "certificate.pem"):
+        shutil.copy(mesh / "b" / name, directory)
+    if change == "proposal":
+        append_text(run_path, "[[amendments]]\nfrom_step = 9\noptimizer.learning_rate = 0.5\n")
+    elif change == "other-tokens":
+        write_tokens(source_path, 2)
+    elif change == "deleted-source":
+        source_path.unlink()
+    options = "--dir", directory.parent, "--founders", mesh / "a/founders.toml"
+    result = run_cli("init", run_path, *options, "--peer", "b")
+    assert (directory / "founders.toml").read_text() == (mesh / "a/founders.toml").read_text()
+    assert ("approves no list" in result.stderr) == bool(change)
+    approval, expected = load_amendment_approval(directory), load_amendment_approval(mesh / "b")
+    if change:
+        assert approval is None
+        return
+    assert approval.digest == expected.digest and approval.sequence < expected.sequence
+    assert approval.is_outstanding(AmendmentHistory(0, (), {0: ()}))
+    revoked_history = AmendmentHistory(2, (), {0: (), 1: approval.amendments, 2: ()})
+    assert not approval.is_outstanding(revoked_history)
+    run_cli("init", run_path, *options, "--peer", "joiner")
+    assert load_amendment_approval(tmp_path / "lab/joiner") is None

@@ -1,5 +1,6 @@
 """Creates the directories that peers run from."""
 
+import logging
 import secrets
 import shutil
 import tempfile
@@ -7,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from burstmesh.config.amendments import check_list_size
+from burstmesh.config.amendments import check_list_size, hash_amendments, remove_digests
 from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
@@ -25,9 +26,10 @@ from burstmesh.config.peer import PeerConfig, format_peer_config
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.checks import hash_configured_tokenizers
-from burstmesh.data.corpus import open_corpus
+from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.approval_files import save_approval
+from burstmesh.directory.digest_comments import format_initial_comment
 from burstmesh.directory.invitations import FOUNDING_FILE_NAME
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
@@ -45,6 +47,8 @@ from burstmesh.storage.files import DIRECTORY_MODE
 CREATION_ID_FILE_NAME = "creation-id"
 TOKENIZERS_DIGEST_FILE_NAME = "tokenizers.digest"
 """The result of `hash_configured_tokenizers` for the config that was compared with the corpus."""
+
+logger = logging.getLogger(__name__)
 
 
 class CorpusMismatchError(InputError):
@@ -94,6 +98,28 @@ def _approve_first_step(peer_directory: Path, amendments: Amendments) -> None:
     save_approval(peer_directory, approval, sequence=1)
 
 
+def _pin_initial_amendments(run: RunConfig, corpus: Corpus, initial_comment: str) -> Amendments:
+    """Return the list of `run` if the mesh was founded with it, and otherwise none.
+
+    A founder that rebuilds its directory may have another lab's proposal, or lack a dropped source.
+    """
+    cause = "its run config has other amendments"
+    if hash_amendments(remove_digests(run.amendments)).hex() in initial_comment.split():
+        try:
+            amendments = corpus.pin_amendments(run.amendments)
+            if format_initial_comment(amendments) == initial_comment:
+                return amendments
+            cause = "the files that its amendments add hold other tokens"
+        except InputError as error:
+            cause = str(error)
+    logger.warning(
+        "the mesh was founded with amendments, but this lab approves no list: %s. Unless the mesh "
+        "has committed a step, correct that and run `burstmesh amend` before the peer starts",
+        cause,
+    )
+    return ()
+
+
 def create_peer_directories(
     run: RunConfig,
     directory: Path,
@@ -108,12 +134,14 @@ def create_peer_directories(
     invites_founders: bool = False,
     founders_id: str = "",
     is_list_unconfirmed: bool = False,
+    initial_comment: str = "",
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
     `member_manifest_path` replaces the scan of the corpus, which needs the dropped files too.
     A scan must have the founders' `corpus_digest`, if that is known.
     With `is_list_unconfirmed`, a fork's founder approves no list, and its run.toml keeps the mark.
+    `initial_comment` is that of the given founders.toml.
     """
     if not founders:
         check_list_size(run.amendments)
@@ -176,7 +204,18 @@ def create_peer_directories(
             is_founding = not founders or _founds_fork(new_members, founders, fork_point)
             step = fork_point.step if fork_point else 0
             amendments = corpus.pin_amendments(run.amendments, (), step) if is_founding else ()
+            certificates = [member.certificate for member in new_members]
+            if not founders:
+                initial_comment = format_initial_comment(amendments)
+            elif initial_comment and any(
+                founder.has_certificate(c) for founder in founders for c in certificates
+            ):
+                amendments = _pin_initial_amendments(run, corpus, initial_comment)
+            texts[FOUNDERS_FILE_NAME] = initial_comment + texts[FOUNDERS_FILE_NAME]
             for member in new_members:
+                is_founder = any(
+                    founder.has_certificate(member.certificate) for founder in founders
+                )
                 create_directories(peer_directory := directory / member.name, DIRECTORY_MODE)
                 copy_file(corpus.manifest.path, peer_directory / "manifest.bin")
                 copy_added_manifests(Path(scratch_directory), peer_directory)
@@ -187,10 +226,14 @@ def create_peer_directories(
                     save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
                 elif is_founding and not is_list_unconfirmed:
                     _approve_first_step(peer_directory, amendments)
+                elif initial_comment and is_founder and amendments:
+                    # It is void once any list has committed, and supersedes no other decision.
+                    approval = AmendmentApproval.from_lists(0, [()], amendments)
+                    save_approval(peer_directory, approval, sequence=1)
                 # Another directory of this key may issue credentials, and revoke them.
                 (revoke_all_credentials if founders else draw_first_generation)(peer_directory)
                 # A founder that joins again continues its earlier directory, whatever that id was.
-                if not any(founder.has_certificate(member.certificate) for founder in founders):
+                if not is_founder:
                     save_creation_id(peer_directory)
                 if member.name in new_credentials:
                     save_member_credential(new_credentials[member.name], peer_directory)

@@ -22,12 +22,15 @@ logger = logging.getLogger(__name__)
 
 
 def has_unconfirmed_mark(run_path: Path) -> bool:
-    """A pipe has no mark, since it cannot be read a second time."""
+    return bool(re.search(_MARK_PATTERN, read_regular_file(run_path)))
+
+
+def read_regular_file(path: Path) -> bytes:
+    """A pipe counts as empty, since it cannot be read a second time."""
     try:
-        content = retry_read(run_path.read_bytes) if run_path.is_file() else b""
+        return retry_read(path.read_bytes) if path.is_file() else b""
     except OSError as error:
-        raise InputError(f"{run_path}: {error.strerror}") from error
-    return bool(re.search(_MARK_PATTERN, content))
+        raise InputError(f"{path}: {error.strerror}") from error
 
 
 def remove_unconfirmed_mark(run_path: Path) -> None:

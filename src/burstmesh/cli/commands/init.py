@@ -69,6 +69,7 @@ def initialize_mesh(
     from burstmesh.cli.fault_tolerance import describe_fault_tolerance
     from burstmesh.data.manifest import Manifest
     from burstmesh.directory.creation import CorpusMismatchError, NewPeer, create_peer_directories
+    from burstmesh.directory.digest_comments import read_initial_comment
     from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
     from burstmesh.net.standalone_relay import create_relay_directory
 
@@ -136,6 +137,7 @@ def initialize_mesh(
             invites_founders,
             load_founders_id(founders_path) if founders_path else "",
             is_list_unconfirmed,
+            read_initial_comment(founders_path) if founders_path else "",
         )
     except (NoMatchError, CorpusMismatchError) as error:
         advice = (
