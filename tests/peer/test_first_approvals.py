@@ -5,11 +5,13 @@ import shutil
 import pytest
 
 from burstmesh.config.approvals import AmendmentHistory
+from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
+from tests.peer import test_fork_members
 from tests.peer.test_amended_sources import format_mixture, write_tokens
-from tests.peer.test_approvals import approve_rate, create_mesh
+from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli, write_run
@@ -78,3 +80,34 @@ def test_founder_approves_exactly_the_initial_amendments(tmp_path, change):
     assert not approval.is_outstanding(revoked_history)
     run_cli("init", run_path, *options, "--peer", "joiner")
     assert load_amendment_approval(tmp_path / "lab/joiner") is None
+
+
+def test_new_lab_of_a_fork_needs_the_tokens_of_each_added_source(tmp_path):
+    (peer,), root = create_mesh(tmp_path, [1]).peers, tmp_path / "fork"
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    approve_list(peer, format_source(source_path))
+    with run_peers([peer], until_step=2):
+        pass
+    new_members = [test_fork_members.create_member(name, root) for name in "xyz"]
+    members = [*load_members(peer.directory / "members.toml"), *new_members]
+    fork = test_fork_members.fork_peer(peer, root / "old", members, step=2)
+
+    def initialize_lab(member, source, expected_status=0):
+        options = "--dir", root, "--founders", fork.directory / "founders.toml"
+        options += "--peer", f"{member.name}={member.address}"
+        return run_cli("init", source / "run.toml", *options, expected_status=expected_status)
+
+    initialize_lab(new_members[0], fork.directory)
+    expected_digest = load_amendment_approval(fork.directory).digest
+    assert load_amendment_approval(root / "x").digest == expected_digest
+    run_cli("amend", fork.directory)
+    write_tokens(source_path, 2)
+    for source in (fork.directory, root / "x"):
+        assert "other tokens" in initialize_lab(new_members[1], source, expected_status=2).stderr
+    assert sorted(path.name for path in (root / "y").iterdir()) == ["certificate.pem", "key.pem"]
+
+    # Other `files` still replace a source that is not in effect.
+    approve_list(fork, format_source(source_path.rename(tmp_path / "other.npy")))
+    initialize_lab(new_members[2], fork.directory)
+    new_digest = load_amendment_approval(fork.directory).digest
+    assert load_amendment_approval(root / "z").digest == new_digest != expected_digest

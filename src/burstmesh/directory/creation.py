@@ -29,7 +29,11 @@ from burstmesh.data.checks import hash_configured_tokenizers
 from burstmesh.data.corpus import Corpus, open_corpus
 from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.approval_files import save_approval
-from burstmesh.directory.digest_comments import format_initial_comment
+from burstmesh.directory.digest_comments import (
+    check_source_digests,
+    format_initial_comment,
+    format_source_comments,
+)
 from burstmesh.directory.invitations import FOUNDING_FILE_NAME
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
@@ -135,13 +139,14 @@ def create_peer_directories(
     founders_id: str = "",
     is_list_unconfirmed: bool = False,
     initial_comment: str = "",
+    source_digests: Sequence[tuple[str, str]] = (),
 ) -> None:
     """Write `directory/NAME` for each of `peers`: a new mesh, or one with `founders` to join.
 
     `member_manifest_path` replaces the scan of the corpus, which needs the dropped files too.
     A scan must have the founders' `corpus_digest`, if that is known.
     With `is_list_unconfirmed`, a fork's founder approves no list, and its run.toml keeps the mark.
-    `initial_comment` is that of the given founders.toml.
+    `initial_comment` is that of the given founders.toml, and `source_digests` those of run.toml.
     """
     if not founders:
         check_list_size(run.amendments)
@@ -204,6 +209,9 @@ def create_peer_directories(
             is_founding = not founders or _founds_fork(new_members, founders, fork_point)
             step = fork_point.step if fork_point else 0
             amendments = corpus.pin_amendments(run.amendments, (), step) if is_founding else ()
+            if is_founding and source_digests:
+                check_source_digests(amendments, source_digests)
+                texts["run.toml"] = format_source_comments(amendments) + texts["run.toml"]
             certificates = [member.certificate for member in new_members]
             if not founders:
                 initial_comment = format_initial_comment(amendments)

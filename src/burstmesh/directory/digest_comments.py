@@ -4,11 +4,13 @@ They enter no fingerprint, and earlier releases still load the files.
 """
 
 import re
+from collections.abc import Collection
 from pathlib import Path
 
-from burstmesh.config.amendments import hash_amendments, remove_digests
+from burstmesh.config.amendments import hash_amendments, list_added_streams, remove_digests
 from burstmesh.config.run import Amendments
-from burstmesh.directory.unconfirmed_mark import read_regular_file
+from burstmesh.directory.unconfirmed_mark import read_regular_file, remove_comments
+from burstmesh.errors import InputError
 
 
 def format_initial_comment(amendments: Amendments) -> str:
@@ -21,3 +23,33 @@ def format_initial_comment(amendments: Amendments) -> str:
 def read_initial_comment(founders_path: Path) -> str:
     match = re.search(rb"# initial-amendments: \w+ \w+", read_regular_file(founders_path))
     return f"{match[0].decode()}\n" if match else ""
+
+
+def format_source_comments(amendments: Amendments) -> str:
+    """Return lines for a fork's run.toml. A `digest` key would override edited `files`."""
+    streams = list_added_streams(amendments)
+    return "".join(f"# source-digest: {s.name} {s.digest}\n" for s in streams if s.digest)
+
+
+def read_source_digests(run_path: Path) -> list[tuple[str, str]]:
+    """Return pairs of name and digest. An earlier release could give two streams one name."""
+    text = read_regular_file(run_path).decode(errors="replace")
+    return re.findall(r"# source-digest: (\S+) (\w+)", text)
+
+
+def check_source_digests(amendments: Amendments, expected: Collection[tuple[str, str]]) -> None:
+    names = {name for name, _ in expected}
+    for stream in list_added_streams(amendments):
+        if stream.name in names and (stream.name, stream.digest) not in expected:
+            raise InputError(
+                f"the files of {stream.name!r} ({', '.join(stream.files)}) hold other tokens than "
+                "the fork's; complete this lab's copy, or if the labs have agreed on other files, "
+                f"delete the line `# source-digest: {stream.name}` from the run config"
+            )
+
+
+def remove_replaced_digests(run_path: Path, approved: Amendments) -> None:
+    """Remove the comments of the streams to which `approved` gives other tokens, or none."""
+    kept = map(re.escape, format_source_comments(approved).encode().splitlines())
+    exclusions = b"".join(b"(?!%b)" % line for line in kept)
+    remove_comments(run_path, exclusions + rb"# source-digest:.*\n?", "# source-digest")

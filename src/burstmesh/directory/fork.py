@@ -67,6 +67,7 @@ from burstmesh.directory.approval_files import (
     save_ledger,
 )
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
+from burstmesh.directory.digest_comments import format_source_comments
 from burstmesh.directory.host_evidence import copy_latest_evidence
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
@@ -484,7 +485,8 @@ def _write_peer_files(
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
     mark = UNCONFIRMED_MARK if is_uncertain else ""
-    run_text = mark + format_run_config(replace(run, amendments=()))
+    run_text = mark + format_source_comments(amendments)
+    run_text += format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": run_text + format_amendments(amendments, dropped),

@@ -34,13 +34,17 @@ def read_regular_file(path: Path) -> bytes:
 
 
 def remove_unconfirmed_mark(run_path: Path) -> None:
+    remove_comments(run_path, _MARK_PATTERN, "# unconfirmed-amendments")
+
+
+def remove_comments(run_path: Path, pattern: bytes, label: str) -> None:
     """A failure is only a warning, since the approval has been saved."""
     try:
-        content, mark_count = re.subn(_MARK_PATTERN, b"", run_path.read_bytes())
+        content, mark_count = re.subn(pattern, b"", run_path.read_bytes())
         if mark_count:
             _replace_content(run_path.resolve(), content)
     except (OSError, InputError) as error:
-        logger.warning("cannot remove the line `# unconfirmed-amendments`: %s", error)
+        logger.warning("cannot remove the line `%s`: %s", label, error)
 
 
 def _replace_content(path: Path, content: bytes) -> None:

@@ -69,7 +69,7 @@ def initialize_mesh(
     from burstmesh.cli.fault_tolerance import describe_fault_tolerance
     from burstmesh.data.manifest import Manifest
     from burstmesh.directory.creation import CorpusMismatchError, NewPeer, create_peer_directories
-    from burstmesh.directory.digest_comments import read_initial_comment
+    from burstmesh.directory.digest_comments import read_initial_comment, read_source_digests
     from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
     from burstmesh.net.standalone_relay import create_relay_directory
 
@@ -138,6 +138,7 @@ def initialize_mesh(
             load_founders_id(founders_path) if founders_path else "",
             is_list_unconfirmed,
             read_initial_comment(founders_path) if founders_path else "",
+            read_source_digests(run_path) if fork_point else (),
         )
     except (NoMatchError, CorpusMismatchError) as error:
         advice = (
