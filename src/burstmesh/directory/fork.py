@@ -67,6 +67,7 @@ from burstmesh.directory.approval_files import (
     save_ledger,
 )
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
+from burstmesh.directory.digest_comments import format_source_comments
 from burstmesh.directory.host_evidence import copy_latest_evidence
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
@@ -476,14 +477,16 @@ def _write_peer_files(
     # The parent's later amendments are approved again, so that the fork repeats its steps.
     run = relocate_received_files(load_run_config(source / "run.toml"), source, directory)
     locations = read_shared_locations(source)
-    approved, is_uncertain = _select_amendments(stored)
+    unlogged_step = 0 if record else members.fork_point.step
+    approved, is_uncertain = _select_amendments(stored, unlogged_step)
     # Labs without the record can be the majority of a fork with other members.
     is_uncertain |= not record and members.fork_point.founding_step == members.fork_point.step
     amendments = relocate_streams(approved, locations)
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
     mark = UNCONFIRMED_MARK if is_uncertain else ""
-    run_text = mark + format_run_config(replace(run, amendments=()))
+    run_text = mark + format_source_comments(amendments)
+    run_text += format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {
         "run.toml": run_text + format_amendments(amendments, dropped),
@@ -504,7 +507,10 @@ def _write_peer_files(
     save_creation_id(directory)
     # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
     copies = load_ledger(source).hosts
-    keys = [key for key in copies if any(is_approver_id(key, m.name) for m in members.pinned)]
+    # So does one that joins the fork later, since its key was not a member's at the fork's step.
+    names = {member.name for member in (*members.pinned, *load_members(source / MEMBERS_FILE_NAME))}
+    names.update(members.departed_names)
+    keys = [key for key in copies if any(is_approver_id(key, name) for name in names)]
     save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
     if is_uncertain:
         return
@@ -515,8 +521,11 @@ def _write_peer_files(
     save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
 
 
-def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
-    """Return the latest list known to be committed, and whether a later step may have another."""
+def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amendments, bool]:
+    """Return the latest list known to be committed, and whether a later step may have another.
+
+    `unlogged_step` is the fork's step, if the log lacks its record.
+    """
     votes = read_stored_vote_state(stored.view)  # Before the log, which a running peer extends.
     history = read_amendment_history(stored.path)
     ending_list = read_ending_list(stored.path, history)
@@ -546,6 +555,8 @@ def _select_amendments(stored: StoredRun) -> tuple[Amendments, bool]:
             f"this lab has voted for step {vote.step} with another list, which may or may not "
             f"have been committed:\n{format_amendments(vote.amendments).strip() or '(empty)'}"
         )
+    elif unlogged_step > (vote.step if vote else step):  # Restored labs can be a majority.
+        cause = f"this lab has neither logged nor voted for step {unlogged_step}"
     elif is_unstarted_fork and (difference := _describe_first_approval(stored.path, amendments)):
         cause = f"this directory is a fork that has logged no step of its own, and {difference}"
     elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):

@@ -1,0 +1,113 @@
+"""`fork` and `init --founders` approve only a list that the run is known to begin with."""
+
+import shutil
+
+import pytest
+
+from burstmesh.config.approvals import AmendmentHistory
+from burstmesh.config.members import load_members
+from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
+from burstmesh.storage.reader import read_steps
+from tests.peer import test_fork_members
+from tests.peer.test_amended_sources import format_mixture, write_tokens
+from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
+from tests.peer.test_fork_agreement import fork_peer
+from tests.support.meshes import run_peers
+from tests.support.runs import append_text, run_cli, write_run
+
+
+def test_restored_lab_approves_no_list_for_a_fork_after_its_log(tmp_path, caplog):
+    holder, restored = peers = create_mesh(tmp_path, [1, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    backup = shutil.copytree(restored.directory, tmp_path / "backup")
+    for peer in peers:
+        approve_rate(peer, 5)
+    with run_peers(peers, until_step=3):
+        pass
+    shutil.rmtree(restored.directory)
+    backup.rename(restored.directory)
+    assert len(load_amendment_approval(fork_peer(holder, 3).directory).amendments) == 1
+    directory = fork_peer(restored, 3, fetches=True).directory
+    assert load_amendment_approval(directory) is None
+    assert has_unconfirmed_mark(directory / "run.toml")
+    assert "neither logged nor voted for step 3" in caplog.text
+
+
+def test_lab_that_has_only_voted_for_the_step_of_a_fork_approves_its_list(tmp_path):
+    _, voter = peers = create_mesh(tmp_path, [1, 0]).peers
+    with run_peers(peers, until_step=2):
+        pass
+    content = (log_path := voter.directory / "data/log").read_bytes()
+    with run_peers(peers, until_step=3):
+        pass
+    log_path.write_bytes(content)
+    assert len(read_steps(voter.directory)) == 2
+    assert load_amendment_approval(fork_peer(voter, 3, fetches=True).directory).amendments == ()
+
+
+def format_source(path, from_step=4):
+    return format_mixture(from_step, f'name = "code", files = "{path}"')
+
+
+@pytest.mark.parametrize("change", [None, "proposal", "other-tokens", "deleted-source"])
+def test_founder_approves_exactly_the_initial_amendments(tmp_path, change):
+    run_path, mesh = write_run(tmp_path, steps=12), tmp_path / "mesh"
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    append_text(run_path, format_source(source_path))
+    run_cli("init", run_path, "--dir", mesh, "--peer", "a=127.0.0.1:1", "--peer", "b")
+    (directory := tmp_path / "lab/b").mkdir(parents=True)
+    for name in ("key.pem", "certificate.pem"):
+        shutil.copy(mesh / "b" / name, directory)
+    if change == "proposal":
+        append_text(run_path, "[[amendments]]\nfrom_step = 9\noptimizer.learning_rate = 0.5\n")
+    elif change == "other-tokens":
+        write_tokens(source_path, 2)
+    elif change == "deleted-source":
+        source_path.unlink()
+    options = "--dir", directory.parent, "--founders", mesh / "a/founders.toml"
+    result = run_cli("init", run_path, *options, "--peer", "b")
+    assert (directory / "founders.toml").read_text() == (mesh / "a/founders.toml").read_text()
+    assert ("approves no list" in result.stderr) == bool(change)
+    approval, expected = load_amendment_approval(directory), load_amendment_approval(mesh / "b")
+    if change:
+        assert approval is None
+        return
+    assert approval.digest == expected.digest and approval.sequence < expected.sequence
+    assert approval.is_outstanding(AmendmentHistory(0, (), {0: ()}))
+    revoked_history = AmendmentHistory(2, (), {0: (), 1: approval.amendments, 2: ()})
+    assert not approval.is_outstanding(revoked_history)
+    run_cli("init", run_path, *options, "--peer", "joiner")
+    assert load_amendment_approval(tmp_path / "lab/joiner") is None
+
+
+def test_new_lab_of_a_fork_needs_the_tokens_of_each_added_source(tmp_path):
+    (peer,), root = create_mesh(tmp_path, [1]).peers, tmp_path / "fork"
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    approve_list(peer, format_source(source_path))
+    with run_peers([peer], until_step=2):
+        pass
+    new_members = [test_fork_members.create_member(name, root) for name in "xyz"]
+    members = [*load_members(peer.directory / "members.toml"), *new_members]
+    fork = test_fork_members.fork_peer(peer, root / "old", members, step=2)
+
+    def initialize_lab(member, source, expected_status=0):
+        options = "--dir", root, "--founders", fork.directory / "founders.toml"
+        options += "--peer", f"{member.name}={member.address}"
+        return run_cli("init", source / "run.toml", *options, expected_status=expected_status)
+
+    initialize_lab(new_members[0], fork.directory)
+    expected_digest = load_amendment_approval(fork.directory).digest
+    assert load_amendment_approval(root / "x").digest == expected_digest
+    run_cli("amend", fork.directory)
+    write_tokens(source_path, 2)
+    for source in (fork.directory, root / "x"):
+        assert "other tokens" in initialize_lab(new_members[1], source, expected_status=2).stderr
+    assert sorted(path.name for path in (root / "y").iterdir()) == ["certificate.pem", "key.pem"]
+
+    # Other `files` still replace a source that is not in effect.
+    approve_list(fork, format_source(source_path.rename(tmp_path / "other.npy")))
+    initialize_lab(new_members[2], fork.directory)
+    new_digest = load_amendment_approval(fork.directory).digest
+    assert load_amendment_approval(root / "z").digest == new_digest != expected_digest
