@@ -116,3 +116,30 @@ def test_peer_with_a_relative_path_uses_its_own_members(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with run_peers([peer := LocalPeer(Path("mesh/peer-0"), [], [])], until_step=1):
         assert "lacks the change of members" not in peer.read_output()
+
+
+def test_other_files_of_an_effective_source_are_refused(tmp_path):
+    for name, seed in (("old", 1), ("copy", 1), ("new", 2)):
+        np.save(tmp_path / f"{name}.npy", np.random.default_rng(seed).integers(0, 50, 5000, "u2"))
+
+    def write_amended_run(name, *later_amendments):
+        source = {"name": "code", "files": [str(tmp_path / f"{name}.npy")], "weight": 1}
+        amendment = {"from_step": 2, "data": {"sources": [source]}}
+        return write_run(tmp_path, amendments=[amendment, *later_amendments])
+
+    options = ("--dir", tmp_path / "mesh", "--peers", 1, "--workers", 1, "--until-step")
+    stored_path, message = tmp_path / "mesh/peer-0/run.toml", "'code' in the run config hold other"
+    run_cli("local", write_amended_run("old"), *options, 2)
+    stored_text = stored_path.read_text()
+    result = run_cli("local", write_amended_run("new"), *options, 3, expected_status=2)
+    assert message in result.stderr
+    assert stored_path.read_text() == stored_text
+
+    # A lab whose proposal lost has such a table, and must be able to approve later amendments.
+    stored_path.write_text(stored_text.replace("old.npy", "new.npy"))
+    assert message in run_cli("amend", stored_path.parent).stderr
+
+    assert message not in run_cli("local", write_amended_run("copy"), *options, 3).stderr
+    removal = {"from_step": 4, "data": {"sources": [{"name": "default", "weight": 1}]}}
+    run_cli("local", write_amended_run("new", removal), *options, 4)
+    assert len(api.read_log(tmp_path / "mesh")) == 4

@@ -8,6 +8,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from burstmesh.config.amendments import AddedStream, get_stream_locations
+from burstmesh.config.locations import remove_url_credentials
 from burstmesh.config.run import RunConfig
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError, report_errors
@@ -72,6 +73,25 @@ class AddedStreams:
             return bool(list_token_files(local.files))
         except NoMatchError:
             return False
+
+    def describe_ignored_files(self, table: AddedStream, committed: AddedStream) -> str | None:
+        """Describe a `table` of run.toml that a peer ignores in favor of the `committed` files.
+
+        As in the peer, `table` is hashed only if this lab has files at both locations.
+        """
+        with contextlib.suppress(InputError):
+            if (
+                tuple(map(remove_url_credentials, table.files)) != committed.files
+                and table.files != committed.files
+                and self.has_files(committed)
+                and self.scan_stream(table).digest != committed.digest
+            ):
+                return (
+                    f"{_get_split(table).key} in the run config hold other tokens than the "
+                    f"committed ones ({', '.join(map(remove_url_credentials, committed.files))}), "
+                    "which are in effect. New files need a new name, in a new amendment"
+                )
+        return None
 
     def scan_stream(self, stream: AddedStream) -> AddedStream:
         """Return `stream` with the digest of its files, and write their manifest if it is new."""

@@ -195,6 +195,10 @@ class Corpus:
                 stream = stream._replace(digest=old.digest)
                 if old.name not in effective:
                     self._warn_of_other_copy(stream)
+                elif local.files == stream.files and (
+                    problem := self.added_streams.describe_ignored_files(local, old)
+                ):
+                    logger.warning("%s", problem)
             digest = stream.digest or self.added_streams.scan_stream(local).digest
             if old and old.digest == digest:
                 return old._replace(files=tuple(map(remove_url_credentials, old.files)))

@@ -17,6 +17,7 @@ from typing import IO, Self, TypeAlias
 
 from msgspec.structs import replace
 
+from burstmesh.config.amendments import find_dropped_streams, list_added_streams, select_effective
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import format_run_config, load_run_config
@@ -31,8 +32,10 @@ from burstmesh.config.peer import (
 )
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
+from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import (
+    CommittedAmendments,
     prepare_amendments,
     read_committed_amendments,
     save_amendment_approval,
@@ -270,6 +273,7 @@ class LocalMesh:
         path = max(logs, key=lambda directory: logs[directory].step)
         run = replace(self.run, data=replace(self.run.data, manifest=None))
         check_stored_run(run, path, logs[path].step)
+        _check_effective_files(run, path, logs[path])
         amendments = prepare_amendments(
             run, path, logs[path], lambda: open_corpus(run, path / "manifest.bin")
         )
@@ -304,6 +308,21 @@ class LocalMesh:
                 self._resources.push(sockets.pop_all())
                 return port
         raise InputError(f"cannot bind any port of 127.0.0.1 in the range {PORT_RANGE}")
+
+
+def _check_effective_files(run: RunConfig, path: Path, committed: CommittedAmendments) -> None:
+    """Refuse other tokens for an added stream that is in effect, unless no later step uses it."""
+    tables = {stream.name: stream for stream in list_added_streams(run.amendments)}
+    dropped = find_dropped_streams(run, committed.step)
+    streams = AddedStreams(run, path)
+    for stream in list_added_streams(select_effective(committed.amendments, committed.step)):
+        table = tables.get(stream.name)
+        if (
+            table
+            and table not in dropped
+            and (problem := streams.describe_ignored_files(table, stream))
+        ):
+            raise InputError(problem)
 
 
 def list_peer_paths(directory: Path, peer_count: int) -> list[Path]:
