@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 
 from burstmesh import api
+from burstmesh.local.mesh import LocalMesh
 from tests.support.meshes import write_reference
 from tests.support.runs import write_run
 
@@ -29,3 +30,20 @@ def test_documented_example_trains_and_exports(tmp_path, monkeypatch, capsys):
         api.export_model("runs/first", "other", step=2)
     with pytest.raises(api.InputError, match="worker_count = 0"):
         api.run_local_mesh(variables["run"], "runs/third", worker_count=0)
+
+
+@pytest.mark.parametrize("error_type", [api.InputError, api.PeerFailedError])
+def test_on_step_receives_the_steps_before_a_failure(tmp_path, monkeypatch, error_type):
+    wait_for_step, received_steps = LocalMesh.wait_for_step, []
+
+    def fail_after_last_step(mesh, timeout_s):
+        wait_for_step(mesh)
+        raise error_type("injected failure")
+
+    monkeypatch.setattr(LocalMesh, "wait_for_step", fail_after_last_step)
+    run = api.load_config(write_run(tmp_path, steps=2))
+    with pytest.raises(error_type, match="injected failure"):
+        api.run_local_mesh(
+            run, tmp_path / "mesh", peer_count=1, worker_count=1, on_step=received_steps.append
+        )
+    assert [summary.step for summary in received_steps] == [1, 2]

@@ -97,13 +97,25 @@ def run_local_mesh(
     mesh = LocalMesh(run, path, settings)
     reader, is_finished = StepReader(mesh.peers[0].directory), False
     reader.read_new_steps()
+    failure: Exception | None = None
     with mesh:
         while not is_finished:
-            with contextlib.suppress(TimeoutError):
-                mesh.wait_for_step(timeout_s=_REPORT_INTERVAL_S)
-                is_finished = True
+            try:
+                with contextlib.suppress(TimeoutError):
+                    mesh.wait_for_step(timeout_s=_REPORT_INTERVAL_S)
+                    is_finished = True
+            except (InputError, PeerFailedError) as error:
+                failure = error
+                break
             for summary in reader.read_new_steps():
                 on_step(summary)
+    if failure:  # The other peers can commit steps until they have stopped.
+        summaries = []
+        with contextlib.suppress(InputError, OSError):  # An unreadable log must not hide `failure`.
+            summaries = reader.read_new_steps()
+        for summary in summaries:
+            on_step(summary)
+        raise failure
     return read_log(path)
 
 
