@@ -61,7 +61,12 @@ from burstmesh.data.prepare_state import (
 )
 from burstmesh.data.progress import show_progress
 from burstmesh.data.text import get_file_format
-from burstmesh.data.tokenizer import PassageEncoder, parse_tokenizer, select_default_separator
+from burstmesh.data.tokenizer import (
+    PassageEncoder,
+    get_token_content,
+    parse_tokenizer,
+    select_default_separator,
+)
 from burstmesh.errors import InputError
 
 PART_TOKENS = 2**25
@@ -166,7 +171,8 @@ class _PrepareJob:
         ids = sorted(
             counts.keys() - (inner_ids - final_ids), key=lambda index: (-counts[index], index)
         )
-        tokens = [*map(self._tokenizer.id_to_token, ids), *chat_format.stop_tokens]
+        tokens = [get_token_content(self._tokenizer, index) for index in ids]
+        tokens += chat_format.stop_tokens
         state.chat_format = msgspec.structs.replace(
             chat_format,
             stop_ids=ids,

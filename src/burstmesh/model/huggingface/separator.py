@@ -24,7 +24,11 @@ from burstmesh.data.formats import (
 )
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
-from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
+from burstmesh.data.tokenizer import (
+    describe_tokenizer_difference,
+    get_token_content,
+    select_separator,
+)
 from burstmesh.data.tokenizer_comparison import (
     Vocabulary,
     copy_rules,
@@ -95,7 +99,10 @@ def describe_source(
                 candidate_templates.append(chat.template or chat.tool_template)
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
-            ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
+            # Earlier releases stored normalized `stop_tokens`, which have no id.
+            ids = dict.fromkeys(
+                [*chat.stop_ids, *map(corpus.tokenizer.token_to_id, chat.stop_tokens)]
+            )
             answer_stop_ids[:0] = [index for index in ids if index is not None]
             if not chat.stop_ids:  # Up to version 4, `prepare` tried only an answer of text.
                 final_ids += answer_stop_ids[:1]
@@ -250,7 +257,7 @@ def _select_chat_format(
     for name, source_format in reversed(formats.items()):
         if source_format.chat_format:
             for index, token in source_format.template_tokens.items():
-                if (other := tokenizer.id_to_token(index)) not in (None, token):
+                if (other := get_token_content(tokenizer, index)) not in (None, token):
                     raise InputError(
                         f"its id {index} is {other!r}, but the chat template of source "
                         f"{name!r} needs {token!r}, as in the tokenizer that prepared it"
@@ -370,7 +377,7 @@ def _find_missing_tokens(
             exported = (
                 missing_tokens[index].content
                 if index in absent_tokens
-                else tokenizer.id_to_token(index)
+                else get_token_content(tokenizer, index)
             )
             if exported != token.content:
                 logger.warning(

@@ -39,6 +39,7 @@ from burstmesh.data.prepare_state import ChatFormat
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
     get_class_defaults,
+    get_token_content,
     is_tokenizer_file,
     load_tokenizer,
 )
@@ -350,7 +351,7 @@ def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bo
     }
     if ids == stored_ids:
         return False
-    prefix, suffix = ([tokenizer.id_to_token(index) for index in ids[role]] for role in ids)
+    prefix, suffix = ([get_token_content(tokenizer, i) for i in ids[role]] for role in ids)
     tokenizer.post_processor = processors.TemplateProcessing(
         single=[*prefix, "$A", *suffix],
         pair=[*prefix, "$A", *suffix, *(f"{piece}:1" for piece in (*prefix, "$B", *suffix))],
@@ -406,7 +407,7 @@ def _find_token_roles(
 
 def _write_tokenizer(tokenizer: Tokenizer, prefix_ids: list[int], output_directory: Path) -> None:
     """Write a tokenizer.json that adds only `prefix_ids` to a text."""
-    prefix = [tokenizer.id_to_token(index) for index in prefix_ids]
+    prefix = [get_token_content(tokenizer, index) for index in prefix_ids]
     if tokenizer.num_special_tokens_to_add(False) != len(prefix):
         tokenizer.post_processor = processors.TemplateProcessing(
             single=[*prefix, "$A"],
