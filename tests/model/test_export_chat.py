@@ -148,3 +148,23 @@ def test_dropout_of_the_base_tokenizer_is_not_exported(tmp_path):
     path.write_text(json.dumps(content))
     output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
     assert json.loads((output / "tokenizer.json").read_text())["model"]["dropout"] is None
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_other_named_templates_of_the_base_are_kept(tmp_path, is_inline):
+    source, other_template = tmp_path / "source", "Documents " + TEMPLATE
+    tokenizer = transformers.AutoTokenizer.from_pretrained(source)
+    tokenizer.chat_template["rag"] = other_template
+    (source / "chat_template.jinja").unlink()
+    shutil.rmtree(source / "additional_chat_templates")
+    tokenizer.save_pretrained(source, save_jinja_files=not is_inline)
+    assert (source / "chat_template.jinja").exists() != is_inline
+    (template_path := tmp_path / "new.jinja").write_text("New " + TEMPLATE)
+    messages = [*CHAT, {"role": "assistant", "content": "This one."}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    options = ("--format", "chat", "--tokenizer", source, "--chat-template", template_path)
+    arguments = (tmp_path / "chats.jsonl", "--output", tmp_path / "chats")
+    run_cli("prepare", *arguments, *options, "--held-out-fraction", 0)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["chats/train-*.npy"]})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    assert exported.chat_template == {"default": "New " + TEMPLATE, "rag": other_template}

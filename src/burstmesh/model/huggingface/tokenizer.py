@@ -303,10 +303,15 @@ def _write_chat_format(
     # Up to version 4, `prepare` recorded neither stop ids nor its tokenizer's tool_use template.
     is_legacy_copy = not chat.stop_ids and chat.template == source_templates["default"]
     if templates != source_templates and not is_legacy_copy:
-        config.pop("chat_template", None)
+        inline = config.pop("chat_template", None)
+        # Transformers ignores the inline templates if there is any template file.
+        others = {} if select_chat_templates(files.names) else _select_other_templates(inline)
+        if others:
+            named = (templates | others).items()
+            config["chat_template"] = [{"name": n, "template": text} for n, text in named if text]
         for name, text in templates.items():
             (path := output_directory / _TEMPLATE_FILE_NAMES[name]).unlink(missing_ok=True)
-            if text:
+            if text and not others:
                 path.parent.mkdir(exist_ok=True)
                 path.write_text(text, "utf-8")
     # Naming another token would add it, and so change how texts are split.
@@ -316,6 +321,14 @@ def _write_chat_format(
     config.update(roles)
     if (path := output_directory / SPECIAL_TOKENS_FILE_NAME).exists():
         write_json(path, json.loads(path.read_bytes()) | roles)
+
+
+def _select_other_templates(inline: object) -> dict[str, str]:
+    """Return the templates in the setting chat_template that only a caller selects, by name."""
+    if isinstance(inline, list):
+        inline = {item["name"]: item["template"] for item in inline}
+    items = inline.items() if isinstance(inline, dict) else ()
+    return {name: text for name, text in items if name not in _TEMPLATE_FILE_NAMES}
 
 
 def _add_tokens(tokenizer: Tokenizer, added_tokens: dict[int, AddedToken]) -> None:
