@@ -1,5 +1,6 @@
 """The tokens of rendered conversations, with their loss mask."""
 
+import re
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import cached_property
@@ -23,6 +24,7 @@ from burstmesh.data.tokenizer import (
 from burstmesh.errors import InputError
 
 _Words: TypeAlias = NDArray[np.int32]
+_PRIVATE_USE_START = 0xF0000
 
 
 class ChatEncoder(PassageEncoder):
@@ -57,10 +59,10 @@ class ChatEncoder(PassageEncoder):
         encodings = encode_texts(
             self._tokenizer, ["" if TEXT_MARK in t else t for t in texts], True
         )
+        rows = [encoding.ids for encoding in encodings]
         for index, text in enumerate(texts):
             if TEXT_MARK in text:
-                (encodings[index],) = encode_texts(self._unmarking_tokenizer, [text], True)
-        rows = [encoding.ids for encoding in encodings]
+                encodings[index], rows[index] = self._encode_marked_text(text)
         if self._coverage:
             texts = [text.replace(TEXT_MARK, "") for text in texts]
             self._coverage.check_texts(texts, rows, self.min_batch_characters)
@@ -102,6 +104,34 @@ class ChatEncoder(PassageEncoder):
     def count_special_tokens(self, text: str) -> int:
         return text.count(TEXT_MARK)
 
+    def _encode_marked_text(self, text: str) -> tuple[Encoding, list[int]]:
+        """Also return the ids, since the encoding has those of `_aliases` for their tokens."""
+        tokenizer, aliases = self._unmarking_tokenizer, self._aliases
+        if aliases:
+            text = self._added_token_pattern.sub(lambda m: aliases.get(m[0], m[0]), text)
+        (encoding,) = encode_texts(tokenizer, [text], True)
+        ids = {tokenizer.token_to_id(a): self._source.token_to_id(t) for t, a in aliases.items()}
+        return encoding, [cast(int, ids.get(index, index)) for index in encoding.ids]
+
+    @cached_property
+    def _added_token_pattern(self) -> re.Pattern[str]:
+        contents = (token.content for token in self._source.get_added_tokens_decoder().values())
+        return re.compile("|".join(map(re.escape, sorted(contents, key=len, reverse=True))))
+
+    @cached_property
+    def _aliases(self) -> dict[str, str]:
+        """By content, a substitute of equal length for each special token with `normalized`.
+
+        Those are matched after the removal of TEXT_MARK, when a message may spell them too.
+        """
+        aliases, normalizer = {}, self._source.normalizer
+        for index, token in enumerate(self._source.get_added_tokens_decoder().values()):
+            if normalizer and token.special and token.normalized and len(token.content) > 1:
+                prefix = TEXT_MARK[0] + chr(_PRIVATE_USE_START + index)
+                if prefix in normalizer.normalize_str(alias := prefix + token.content[2:]):
+                    aliases[token.content] = alias
+        return aliases
+
     @cached_property
     def _unmarking_tokenizer(self) -> Tokenizer:
         """It removes TEXT_MARK after it has matched the special tokens."""
@@ -114,6 +144,10 @@ class ChatEncoder(PassageEncoder):
                 tokenizer.add_special_tokens([AddedToken(token.content, special=True, **flags)])
         steps = [normalizers.Replace(TEXT_MARK, ""), tokenizer.normalizer]
         tokenizer.normalizer = normalizers.Sequence([step for step in steps if step is not None])
+        for token in self._source.get_added_tokens_decoder().values():
+            if alias := self._aliases.get(token.content):
+                flags = {key: getattr(token, key) for key in ("lstrip", "rstrip", "single_word")}
+                tokenizer.add_special_tokens([AddedToken(alias, normalized=True, **flags)])
         tokenizer.model = self._tokenizer.model
         return tokenizer
 
