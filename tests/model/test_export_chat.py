@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import transformers
 from aiohttp import web
-from tokenizers import processors
+from tokenizers import Tokenizer, processors
 
 from burstmesh.data.tokenizer import train_tokenizer
 from tests.model.test_export import FINE_TUNING, export_run, load_tokenizer_and_stop_ids
@@ -168,3 +168,23 @@ def test_other_named_templates_of_the_base_are_kept(tmp_path, is_inline):
     run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["chats/train-*.npy"]})
     exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
     assert exported.chat_template == {"default": "New " + TEMPLATE, "rag": other_template}
+
+
+@pytest.mark.parametrize("flag", ["lstrip", "rstrip", "single_word"])
+@pytest.mark.parametrize("has_special_tokens", [False, True])
+def test_added_tokens_get_the_flags_of_the_corpus(tmp_path, flag, has_special_tokens):
+    source, text = tmp_path / "source", "quay<|turn|> barge <|turn|>"
+    copy_path = shutil.copy(source / "tokenizer.json", tmp_path / "copy.json")
+    content = json.loads(copy_path.read_text())
+    (token,) = (item for item in content["added_tokens"] if item["id"] == TURN)
+    token[flag] = True
+    (source / "tokenizer.json").write_text(json.dumps(content))
+    prepare_chats(tmp_path, *["--keep-special-tokens"] * has_special_tokens, source=copy_path)
+    data = {"files": ["chats/train-*.npy"], "tokenizer": "copy.json"}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    base_ids = transformers.AutoTokenizer.from_pretrained(source).encode(text)
+    corpus_ids = Tokenizer.from_file(str(copy_path)).encode(text).ids
+    assert base_ids != corpus_ids
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.encode(text) == (corpus_ids if has_special_tokens else base_ids)
+    assert exported.chat_template["default"] == TEMPLATE

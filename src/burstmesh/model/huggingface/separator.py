@@ -74,7 +74,7 @@ class DocumentFormat:
     separator_ids: list[int]
     """The tokens that end a document, or a turn of a chat."""
     added_tokens: dict[int, AddedToken] = field(default_factory=dict)
-    """The tokens of the corpus that the tokenizer lacks, by id."""
+    """The tokens of the corpus that the tokenizer lacks or matches with other flags, by id."""
     corpus_tokenizer: Tokenizer | None = None
     """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
     chat_format: ChatFormat | None = None
@@ -174,7 +174,7 @@ def find_document_format(
     )
     formats = list(named_formats.values())
     corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
-    added_tokens = _find_missing_tokens(tokenizer, corpora)
+    added_tokens = _find_missing_tokens(tokenizer, corpora) | _find_other_flags(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
     chat_format = _select_chat_format(tokenizer, named_formats, is_override)
@@ -385,6 +385,30 @@ def _find_missing_tokens(
                     *(index, token.content, corpus.location, exported),
                 )
     return missing_tokens
+
+
+def _find_other_flags(
+    tokenizer: Tokenizer, corpora: Sequence[PreparedCorpus]
+) -> dict[int, AddedToken]:
+    """Return the added tokens whose flags no corpus had, with those of the last corpus."""
+    keys = ["lstrip", "rstrip", "single_word"] + ["normalized"] * bool(tokenizer.normalizer)
+    decoders = [(corpus, corpus.tokenizer.get_added_tokens_decoder()) for corpus in corpora]
+    changed_tokens = {}
+    for index, token in tokenizer.get_added_tokens_decoder().items():
+        variants = [
+            {key: getattr(other, key) for key in keys}
+            for corpus, added_tokens in decoders
+            if (other := added_tokens.get(index))
+            and other.content == token.content
+            and (corpus.has_special_tokens or not other.special)
+        ]
+        if variants and {key: getattr(token, key) for key in keys} not in variants:
+            flags = {"special": token.special, "normalized": token.normalized} | variants[-1]
+            changed_tokens[index] = AddedToken(token.content, **flags)
+    if changed_tokens:
+        contents = [token.content for token in changed_tokens.values()]
+        logger.warning("note: these added tokens get the flags of the corpus: %s", contents)
+    return changed_tokens
 
 
 def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
