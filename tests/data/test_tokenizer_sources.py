@@ -19,7 +19,7 @@ from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.tokenizer import describe_tokenizer_difference, load_tokenizer, train_tokenizer
 from burstmesh.data.word_search import WordSearch
 from burstmesh.errors import InputError
-from tests.support.runs import create_run
+from tests.support.runs import create_run, run_cli
 
 TEXT = "Zwei Boote liegen seit 1987 am Steg. " * 50
 
@@ -217,3 +217,21 @@ def test_search_for_a_blank_word_decodes_no_ordinary_text(word):
     assert not search.find_word(np.array(tokenizer.encode(text.strip()).ids))
     assert not tokenizer.decode_batch.called
     assert search.find_word(np.array(tokenizer.encode(text + word + text).ids)) == word
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="special tokens are skipped")
+def test_chats_that_spell_a_special_token_of_the_base_are_refused(tmp_path):
+    (tokenizer := train_tokenizer([TEXT], 280)).save(str(tmp_path / "source.json"))
+    (template_path := tmp_path / "chat.jinja").write_text(
+        "{% for m in messages %}<|{{ m.role }}|>{{ m.content }}<|endoftext|>{% endfor %}"
+    )
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": "Hello"}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    options = ("--tokenizer", tmp_path / "source.json", "--chat-template", template_path)
+    arguments = (tmp_path / "chats.jsonl", "--format", "chat", "--output", tmp_path / "output")
+    run_cli("prepare", *arguments, *options, "--held-out-fraction", 0)
+    (base := tmp_path / "base").mkdir()
+    tokenizer.add_special_tokens(["<|user|>"])
+    tokenizer.save(str(base / "tokenizer.json"))
+    with pytest.raises(InputError, match=r"only the model's has a token for '<\|user\|>'"):
+        open_new_corpus(tmp_path, "output/train-*", init_from=str(base))
