@@ -188,3 +188,25 @@ def test_added_tokens_get_the_flags_of_the_corpus(tmp_path, flag, has_special_to
     exported = transformers.AutoTokenizer.from_pretrained(output)
     assert exported.encode(text) == (corpus_ids if has_special_tokens else base_ids)
     assert exported.chat_template["default"] == TEMPLATE
+
+
+@pytest.mark.parametrize("is_fine_tuned", [False, True])
+@pytest.mark.parametrize("has_corpus_prefix", [False, True])
+def test_start_token_is_that_of_the_text_pairs_tokenizer(
+    tmp_path, has_corpus_prefix, is_fine_tuned
+):
+    source_path = tmp_path / "source/tokenizer.json"
+    copy_path = shutil.copy(source_path, tmp_path / "copy.json")
+    path = source_path if has_corpus_prefix else copy_path
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"post_processor": None}))
+    (tmp_path / "pairs.jsonl").write_text('{"prompt": "Which quay?", "completion": " This one."}\n')
+    options = ("--format", "chat", "--tokenizer", copy_path, "--held-out-fraction", 0)
+    run_cli("prepare", tmp_path / "pairs.jsonl", "--output", tmp_path / "pairs", *options)
+    data = {"files": ["pairs/train-*.npy"], "tokenizer": "source"}
+    run = create_run(
+        tmp_path, model=FINE_TUNING if is_fine_tuned else {"vocab_size": 263}, data=data
+    )
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    ids = exported.encode("Which quay?")
+    assert (ids[0] == BOS) == has_corpus_prefix
+    assert ids == np.load(tmp_path / "pairs/train-000000.npy")[: len(ids)].tolist()

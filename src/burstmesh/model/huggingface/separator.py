@@ -65,6 +65,8 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """
     has_text_pairs: bool = False
     """Whether it states any. They begin with the prefix of its tokenizer.json."""
+    text_pair_prefixes: list[list[int]] = []
+    """The ids of that prefix, for each corpus with text pairs. Earlier releases stored none."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,8 @@ class DocumentFormat:
     chat_format: ChatFormat | None = None
     """That of the last source that `prepare --format chat` has rendered."""
     has_text_pairs: bool = False
+    text_pair_prefix_ids: list[int] | None = None
+    """The prefix of the last text pairs, if none had that of the tokenizer."""
 
 
 def describe_source(
@@ -119,6 +123,11 @@ def describe_source(
         for i, token in chat_tokens.items()
         if i in sampled_ids or token.content in texts
     }
+    text_pair_prefixes = [
+        get_prefix_ids(corpus.tokenizer, select_separator(corpus.tokenizer, corpus.eos_token))
+        for corpus in corpora
+        if any(part.text_pair_count for part in corpus.state.parts)
+    ]
     return SourceFormat(
         separator_ids,
         answer_stop_ids,
@@ -129,7 +138,8 @@ def describe_source(
         final_ids,
         template_tokens,
         candidate_templates,
-        any(part.text_pair_count for corpus in corpora for part in corpus.state.parts),
+        bool(text_pair_prefixes),
+        text_pair_prefixes,
     )
 
 
@@ -179,6 +189,8 @@ def find_document_format(
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
     chat_format = _select_chat_format(tokenizer, named_formats, is_override)
     has_text_pairs = any(item.has_text_pairs for item in formats)
+    prefixes = [ids for item in formats for ids in item.text_pair_prefixes]
+    pair_prefix_ids = prefixes[-1] if prefixes and prefix_ids not in prefixes else None
     try:
         if failures:
             raise failures[0]
@@ -199,7 +211,13 @@ def find_document_format(
         prefix_ids = prefix_ids if run.model.init_from else []
         separator_ids = known_ids or special_ids or list(declared_ids)
         return DocumentFormat(
-            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format, has_text_pairs
+            prefix_ids,
+            separator_ids,
+            added_tokens,
+            corpus_tokenizer,
+            chat_format,
+            has_text_pairs,
+            pair_prefix_ids,
         )
     if errors and not given_ids:
         logger.warning(
@@ -225,6 +243,7 @@ def find_document_format(
             corpus_tokenizer,
             chat_format,
             has_text_pairs,
+            pair_prefix_ids,
         )
     candidate_ids = list(declared_ids)
     if not {*stated_ids} & {*special_ids}:
@@ -419,8 +438,8 @@ def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
     ]
 
 
-def get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
-    encoding = tokenizer.encode("a")
+def get_prefix_ids(tokenizer: Tokenizer, text: str = "a") -> list[int]:
+    encoding = tokenizer.encode(text)
     return list(encoding.ids[: len(list(takewhile(bool, encoding.special_tokens_mask)))])
 
 

@@ -221,6 +221,7 @@ def export_tokenizer(
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
         tokenizer, chat = document.corpus_tokenizer or tokenizer, document.chat_format
         _add_tokens(tokenizer, document.added_tokens)
+        has_new_prefix = _replace_prefix(tokenizer, document.text_pair_prefix_ids)
         content = json.loads(tokenizer.to_str())
         is_base = _is_base_tokenizer(source, run.model.init_from)
         model_type = files.read_json(CONFIG_FILE_NAME).get("model_type", "")
@@ -234,7 +235,7 @@ def export_tokenizer(
             config = _convert_to_generic_class(config, content)
             has_dropout = files.read_json(TOKENIZER_FILE_NAME)["model"].get("dropout")
             has_new_rules = document.corpus_tokenizer or has_new_template or has_dropout
-            if document.added_tokens or has_new_rules:
+            if document.added_tokens or has_new_rules or has_new_prefix:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:
@@ -243,7 +244,8 @@ def export_tokenizer(
             added_ids = [i for i in stop_ids if i in tokenizer.get_added_tokens_decoder()]
             if added_ids and not (is_turn_token and "eos" in roles):
                 roles["eos"] = added_ids[0]
-            prefix_ids = get_prefix_ids(tokenizer) if is_base else document.prefix_ids
+            keeps_prefix = is_base or has_new_prefix
+            prefix_ids = get_prefix_ids(tokenizer) if keeps_prefix else document.prefix_ids
             _write_tokenizer(tokenizer, prefix_ids, output_directory)
             config, copied_names = _build_tokenizer_config(content, roles, declared), []
         is_qwen2 = _has_qwen2_rules(content)
@@ -364,13 +366,29 @@ def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bo
     }
     if ids == stored_ids:
         return False
-    prefix, suffix = ([get_token_content(tokenizer, i) for i in ids[role]] for role in ids)
+    _set_template(tokenizer, ids["bos"], ids["eos"])
+    return True
+
+
+def _replace_prefix(tokenizer: Tokenizer, prefix_ids: list[int] | None) -> bool:
+    """Make `tokenizer` put `prefix_ids` before a text, if it has them. Return whether it does."""
+    if prefix_ids is None or None in map(tokenizer.id_to_token, prefix_ids):
+        return False
+    encoding = tokenizer.encode("a")
+    start = len(get_prefix_ids(tokenizer)) + encoding.special_tokens_mask.count(0)
+    _set_template(tokenizer, prefix_ids, encoding.ids[start:])
+    return True
+
+
+def _set_template(tokenizer: Tokenizer, prefix_ids: list[int], suffix_ids: list[int]) -> None:
+    prefix, suffix = (
+        [get_token_content(tokenizer, index) for index in ids] for ids in (prefix_ids, suffix_ids)
+    )
     tokenizer.post_processor = processors.TemplateProcessing(
         single=[*prefix, "$A", *suffix],
         pair=[*prefix, "$A", *suffix, *(f"{piece}:1" for piece in (*prefix, "$B", *suffix))],
-        special_tokens=list(zip(prefix + suffix, ids["bos"] + ids["eos"], strict=True)),
+        special_tokens=list(zip(prefix + suffix, prefix_ids + suffix_ids, strict=True)),
     )
-    return True
 
 
 def _convert_to_generic_class(config: dict[str, Any], content: dict[str, Any]) -> dict[str, Any]:
