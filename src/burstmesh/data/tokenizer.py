@@ -238,7 +238,7 @@ def select_separator(tokenizer: Tokenizer, eos_token: str | None, is_legacy: boo
 def get_token_content(tokenizer: Tokenizer, token_id: int) -> str | None:
     """Invert `token_to_id`. `id_to_token` applies the normalizer to a `normalized` added token."""
     token = tokenizer.get_added_tokens_decoder().get(token_id)
-    return cast(str | None, token.content if token else tokenizer.id_to_token(token_id))
+    return token.content if token else tokenizer.id_to_token(token_id)
 
 
 def list_prefix_tokens(tokenizer: Tokenizer, text: str) -> list[str]:
