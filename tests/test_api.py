@@ -1,4 +1,7 @@
+import os
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -6,7 +9,7 @@ import pytest
 from burstmesh import api
 from burstmesh.local.mesh import LocalMesh
 from tests.support.meshes import write_reference
-from tests.support.runs import write_run
+from tests.support.runs import run_cli, write_run
 
 API_PAGE = (Path(__file__).parents[1] / "docs/commands.md").read_text()
 
@@ -47,3 +50,24 @@ def test_on_step_receives_the_steps_before_a_failure(tmp_path, monkeypatch, erro
             run, tmp_path / "mesh", peer_count=1, worker_count=1, on_step=received_steps.append
         )
     assert [summary.step for summary in received_steps] == [1, 2]
+
+
+def test_custom_model_is_exported_whatever_the_callers_default_dtype(tmp_path):
+    (tmp_path / "small_model.py").write_text(
+        "from torch import nn\n"
+        "def create_stages(model):\n"
+        "    return [nn.Embedding(model.vocab_size, 16), nn.Linear(16, model.vocab_size)]\n"
+    )
+    model = {"family": "custom", "factory": "small_model:create_stages"}
+    run_path = write_run(tmp_path, steps=1, model=model)
+    environment = {"PYTHONPATH": os.pathsep.join([str(tmp_path), *sys.path])}
+    options = ("--dir", tmp_path / "run", "--processes", 1)
+    run_cli("reference", run_path, *options, environment=environment)
+    program = (
+        "import torch; from burstmesh import api\n"
+        "torch.set_default_dtype(torch.bfloat16)\n"
+        "assert api.list_kept_steps('run') == [api.export_model('run', 'model')]\n"
+        "assert torch.get_default_dtype() == torch.bfloat16\n"
+    )
+    command = [sys.executable, "-c", program]
+    subprocess.run(command, cwd=tmp_path, env=os.environ | environment, check=True, timeout=600)
