@@ -210,3 +210,24 @@ def test_start_token_is_that_of_the_text_pairs_tokenizer(
     ids = exported.encode("Which quay?")
     assert (ids[0] == BOS) == has_corpus_prefix
     assert ids == np.load(tmp_path / "pairs/train-000000.npy")[: len(ids)].tolist()
+
+
+@pytest.mark.parametrize("difference", ["ordinary_eos", "null_bos", "byte_order_mark"])
+def test_exported_template_renders_the_text_of_the_corpus(tmp_path, difference):
+    source = tokenizer_path = tmp_path / "source"
+    encoding = "utf-8-sig" if difference == "byte_order_mark" else "utf-8"
+    (source / "chat_template.jinja").write_text("{{ bos_token }}\n" + TEMPLATE, encoding)
+    if difference == "null_bos":
+        tokenizer_path = shutil.copytree(source, tmp_path / "copy")
+        (tokenizer_path / "special_tokens_map.json").unlink(missing_ok=True)
+        config = json.loads((path := tokenizer_path / "tokenizer_config.json").read_text())
+        path.write_text(json.dumps(config | {"bos_token": None}))
+    messages = [*CHAT, {"role": "assistant", "content": "This one."}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    options = ["--format", "chat", "--tokenizer", tokenizer_path, "--held-out-fraction", 0]
+    options += ["--eos-token", "#"] if difference == "ordinary_eos" else []
+    run_cli("prepare", tmp_path / "chats.jsonl", "--output", tmp_path / "chats", *options)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["chats/train-*.npy"]})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    ids = exported.apply_chat_template(messages, return_dict=True)["input_ids"]
+    assert ids == np.load(tmp_path / "chats/train-000000.npy").tolist()

@@ -8,9 +8,11 @@ A fine-tuned model keeps the other settings and the files of its base's tokenize
 behave alike. Any other tokenizer adds to a text only what the corpus has.
 """
 
+import codecs
 import json
 import logging
 import os
+import re
 import shutil
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -300,8 +302,23 @@ def _write_chat_format(
     chat: ChatFormat, files: _SourceFiles, config: dict[str, Any], output_directory: Path
 ) -> None:
     """Make the export, whose settings are `config`, render conversations as the corpus has them."""
+    # Naming another token would add it, and so change how texts are split.
+    tokenizer = load_tokenizer(str(output_directory / TOKENIZER_FILE_NAME))
+    added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
+    roles = {role: token for role, token in chat.token_variables.items() if token in added_tokens}
+    config.update(roles)
+    declared = config
+    if (path := output_directory / SPECIAL_TOKENS_FILE_NAME).exists():
+        write_json(path, token_map := json.loads(path.read_bytes()) | roles)
+        declared = config if "added_tokens_decoder" in config else config | token_map
+    for path in (output_directory / name for name in _TEMPLATE_FILE_NAMES.values()):
+        if path.exists():  # `prepare` removes a byte order mark, and transformers renders it.
+            path.write_bytes(path.read_bytes().removeprefix(codecs.BOM_UTF8))
     source_templates = files.read_selected_templates()
-    templates = {"default": chat.template, "tool_use": chat.tool_template}
+    templates = {
+        name: text and _format_assignments(text, chat, declared) + text
+        for name, text in (("default", chat.template), ("tool_use", chat.tool_template))
+    }
     # Up to version 4, `prepare` recorded neither stop ids nor its tokenizer's tool_use template.
     is_legacy_copy = not chat.stop_ids and chat.template == source_templates["default"]
     if templates != source_templates and not is_legacy_copy:
@@ -316,13 +333,18 @@ def _write_chat_format(
             if text and not others:
                 path.parent.mkdir(exist_ok=True)
                 path.write_text(text, "utf-8")
-    # Naming another token would add it, and so change how texts are split.
-    tokenizer = load_tokenizer(str(output_directory / TOKENIZER_FILE_NAME))
-    added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
-    roles = {role: token for role, token in chat.token_variables.items() if token in added_tokens}
-    config.update(roles)
-    if (path := output_directory / SPECIAL_TOKENS_FILE_NAME).exists():
-        write_json(path, json.loads(path.read_bytes()) | roles)
+
+
+def _format_assignments(template: str, chat: ChatFormat, declared: dict[str, Any]) -> str:
+    """Return Jinja lines that give `template` the corpus's tokens where `declared` has others."""
+    lines = []
+    for name in (f"{role}_token" for role in _TOKEN_ROLES if chat.stop_ids):
+        token, expected = declared.get(name), chat.token_variables.get(name)
+        token = token.get("content") if isinstance(token, dict) else token
+        if token != expected and re.search(rf"\b{name}\b", template):
+            value = "undefined" if expected is None else json.dumps(expected, ensure_ascii=False)
+            lines.append(f"{{% set {name} = {value} %}}\n")  # trim_blocks removes the line end.
+    return "".join(lines)
 
 
 def _select_other_templates(inline: object) -> dict[str, str]:
