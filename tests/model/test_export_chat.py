@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import transformers
 from aiohttp import web
-from tokenizers import processors
+from tokenizers import Tokenizer, processors
 
 from burstmesh.data.tokenizer import train_tokenizer
 from tests.model.test_export import FINE_TUNING, export_run, load_tokenizer_and_stop_ids
@@ -148,3 +148,86 @@ def test_dropout_of_the_base_tokenizer_is_not_exported(tmp_path):
     path.write_text(json.dumps(content))
     output = export_run(create_run(tmp_path, model=FINE_TUNING), tmp_path / "model")
     assert json.loads((output / "tokenizer.json").read_text())["model"]["dropout"] is None
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_other_named_templates_of_the_base_are_kept(tmp_path, is_inline):
+    source, other_template = tmp_path / "source", "Documents " + TEMPLATE
+    tokenizer = transformers.AutoTokenizer.from_pretrained(source)
+    tokenizer.chat_template["rag"] = other_template
+    (source / "chat_template.jinja").unlink()
+    shutil.rmtree(source / "additional_chat_templates")
+    tokenizer.save_pretrained(source, save_jinja_files=not is_inline)
+    assert (source / "chat_template.jinja").exists() != is_inline
+    (template_path := tmp_path / "new.jinja").write_text("New " + TEMPLATE)
+    messages = [*CHAT, {"role": "assistant", "content": "This one."}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    options = ("--format", "chat", "--tokenizer", source, "--chat-template", template_path)
+    arguments = (tmp_path / "chats.jsonl", "--output", tmp_path / "chats")
+    run_cli("prepare", *arguments, *options, "--held-out-fraction", 0)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["chats/train-*.npy"]})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    assert exported.chat_template == {"default": "New " + TEMPLATE, "rag": other_template}
+
+
+@pytest.mark.parametrize("flag", ["lstrip", "rstrip", "single_word"])
+@pytest.mark.parametrize("has_special_tokens", [False, True])
+def test_added_tokens_get_the_flags_of_the_corpus(tmp_path, flag, has_special_tokens):
+    source, text = tmp_path / "source", "quay<|turn|> barge <|turn|>"
+    copy_path = shutil.copy(source / "tokenizer.json", tmp_path / "copy.json")
+    content = json.loads(copy_path.read_text())
+    (token,) = (item for item in content["added_tokens"] if item["id"] == TURN)
+    token[flag] = True
+    (source / "tokenizer.json").write_text(json.dumps(content))
+    prepare_chats(tmp_path, *["--keep-special-tokens"] * has_special_tokens, source=copy_path)
+    data = {"files": ["chats/train-*.npy"], "tokenizer": "copy.json"}
+    output = export_run(create_run(tmp_path, model=FINE_TUNING, data=data), tmp_path / "model")
+    base_ids = transformers.AutoTokenizer.from_pretrained(source).encode(text)
+    corpus_ids = Tokenizer.from_file(str(copy_path)).encode(text).ids
+    assert base_ids != corpus_ids
+    exported = transformers.AutoTokenizer.from_pretrained(output)
+    assert exported.encode(text) == (corpus_ids if has_special_tokens else base_ids)
+    assert exported.chat_template["default"] == TEMPLATE
+
+
+@pytest.mark.parametrize("is_fine_tuned", [False, True])
+@pytest.mark.parametrize("has_corpus_prefix", [False, True])
+def test_start_token_is_that_of_the_text_pairs_tokenizer(
+    tmp_path, has_corpus_prefix, is_fine_tuned
+):
+    source_path = tmp_path / "source/tokenizer.json"
+    copy_path = shutil.copy(source_path, tmp_path / "copy.json")
+    path = source_path if has_corpus_prefix else copy_path
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"post_processor": None}))
+    (tmp_path / "pairs.jsonl").write_text('{"prompt": "Which quay?", "completion": " This one."}\n')
+    options = ("--format", "chat", "--tokenizer", copy_path, "--held-out-fraction", 0)
+    run_cli("prepare", tmp_path / "pairs.jsonl", "--output", tmp_path / "pairs", *options)
+    data = {"files": ["pairs/train-*.npy"], "tokenizer": "source"}
+    run = create_run(
+        tmp_path, model=FINE_TUNING if is_fine_tuned else {"vocab_size": 263}, data=data
+    )
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    ids = exported.encode("Which quay?")
+    assert (ids[0] == BOS) == has_corpus_prefix
+    assert ids == np.load(tmp_path / "pairs/train-000000.npy")[: len(ids)].tolist()
+
+
+@pytest.mark.parametrize("difference", ["ordinary_eos", "null_bos", "byte_order_mark"])
+def test_exported_template_renders_the_text_of_the_corpus(tmp_path, difference):
+    source = tokenizer_path = tmp_path / "source"
+    encoding = "utf-8-sig" if difference == "byte_order_mark" else "utf-8"
+    (source / "chat_template.jinja").write_text("{{ bos_token }}\n" + TEMPLATE, encoding)
+    if difference == "null_bos":
+        tokenizer_path = shutil.copytree(source, tmp_path / "copy")
+        (tokenizer_path / "special_tokens_map.json").unlink(missing_ok=True)
+        config = json.loads((path := tokenizer_path / "tokenizer_config.json").read_text())
+        path.write_text(json.dumps(config | {"bos_token": None}))
+    messages = [*CHAT, {"role": "assistant", "content": "This one."}]
+    (tmp_path / "chats.jsonl").write_text(json.dumps({"messages": messages}) + "\n")
+    options = ["--format", "chat", "--tokenizer", tokenizer_path, "--held-out-fraction", 0]
+    options += ["--eos-token", "#"] if difference == "ordinary_eos" else []
+    run_cli("prepare", tmp_path / "chats.jsonl", "--output", tmp_path / "chats", *options)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["chats/train-*.npy"]})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    ids = exported.apply_chat_template(messages, return_dict=True)["input_ids"]
+    assert ids == np.load(tmp_path / "chats/train-000000.npy").tolist()

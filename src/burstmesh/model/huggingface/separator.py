@@ -24,7 +24,11 @@ from burstmesh.data.formats import (
 )
 from burstmesh.data.manifest import read_blocks
 from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus, find_prepared_corpora
-from burstmesh.data.tokenizer import describe_tokenizer_difference, select_separator
+from burstmesh.data.tokenizer import (
+    describe_tokenizer_difference,
+    get_token_content,
+    select_separator,
+)
 from burstmesh.data.tokenizer_comparison import (
     Vocabulary,
     copy_rules,
@@ -61,6 +65,8 @@ class SourceFormat(msgspec.Struct, frozen=True):
     """
     has_text_pairs: bool = False
     """Whether it states any. They begin with the prefix of its tokenizer.json."""
+    text_pair_prefixes: list[list[int]] = []
+    """The ids of that prefix, for each corpus with text pairs. Earlier releases stored none."""
 
 
 @dataclass(frozen=True)
@@ -70,12 +76,14 @@ class DocumentFormat:
     separator_ids: list[int]
     """The tokens that end a document, or a turn of a chat."""
     added_tokens: dict[int, AddedToken] = field(default_factory=dict)
-    """The tokens of the corpus that the tokenizer lacks, by id."""
+    """The tokens of the corpus that the tokenizer lacks or matches with other flags, by id."""
     corpus_tokenizer: Tokenizer | None = None
     """The tokenizer with the corpus's rules, if its own give other ids than every source has."""
     chat_format: ChatFormat | None = None
     """That of the last source that `prepare --format chat` has rendered."""
     has_text_pairs: bool = False
+    text_pair_prefix_ids: list[int] | None = None
+    """The prefix of the last text pairs, if none had that of the tokenizer."""
 
 
 def describe_source(
@@ -95,7 +103,10 @@ def describe_source(
                 candidate_templates.append(chat.template or chat.tool_template)
             inner_ids += chat.inner_ids
             final_ids += chat.final_ids
-            ids = map(corpus.tokenizer.token_to_id, chat.stop_tokens)
+            # Earlier releases stored normalized `stop_tokens`, which have no id.
+            ids = dict.fromkeys(
+                [*chat.stop_ids, *map(corpus.tokenizer.token_to_id, chat.stop_tokens)]
+            )
             answer_stop_ids[:0] = [index for index in ids if index is not None]
             if not chat.stop_ids:  # Up to version 4, `prepare` tried only an answer of text.
                 final_ids += answer_stop_ids[:1]
@@ -112,6 +123,11 @@ def describe_source(
         for i, token in chat_tokens.items()
         if i in sampled_ids or token.content in texts
     }
+    text_pair_prefixes = [
+        get_prefix_ids(corpus.tokenizer, select_separator(corpus.tokenizer, corpus.eos_token))
+        for corpus in corpora
+        if any(part.text_pair_count for part in corpus.state.parts)
+    ]
     return SourceFormat(
         separator_ids,
         answer_stop_ids,
@@ -122,7 +138,8 @@ def describe_source(
         final_ids,
         template_tokens,
         candidate_templates,
-        any(part.text_pair_count for corpus in corpora for part in corpus.state.parts),
+        bool(text_pair_prefixes),
+        text_pair_prefixes,
     )
 
 
@@ -167,11 +184,13 @@ def find_document_format(
     )
     formats = list(named_formats.values())
     corpus_tokenizer = _match_corpus_rules(tokenizer, corpora)
-    added_tokens = _find_missing_tokens(tokenizer, corpora)
+    added_tokens = _find_missing_tokens(tokenizer, corpora) | _find_other_flags(tokenizer, corpora)
     # Prepared sources state the format without those that have been deleted.
     failures = [error for error in errors if not (formats and isinstance(error, NoMatchError))]
     chat_format = _select_chat_format(tokenizer, named_formats, is_override)
     has_text_pairs = any(item.has_text_pairs for item in formats)
+    prefixes = [ids for item in formats for ids in item.text_pair_prefixes]
+    pair_prefix_ids = prefixes[-1] if prefixes and prefix_ids not in prefixes else None
     try:
         if failures:
             raise failures[0]
@@ -192,7 +211,13 @@ def find_document_format(
         prefix_ids = prefix_ids if run.model.init_from else []
         separator_ids = known_ids or special_ids or list(declared_ids)
         return DocumentFormat(
-            prefix_ids, separator_ids, added_tokens, corpus_tokenizer, chat_format, has_text_pairs
+            prefix_ids,
+            separator_ids,
+            added_tokens,
+            corpus_tokenizer,
+            chat_format,
+            has_text_pairs,
+            pair_prefix_ids,
         )
     if errors and not given_ids:
         logger.warning(
@@ -218,6 +243,7 @@ def find_document_format(
             corpus_tokenizer,
             chat_format,
             has_text_pairs,
+            pair_prefix_ids,
         )
     candidate_ids = list(declared_ids)
     if not {*stated_ids} & {*special_ids}:
@@ -250,7 +276,7 @@ def _select_chat_format(
     for name, source_format in reversed(formats.items()):
         if source_format.chat_format:
             for index, token in source_format.template_tokens.items():
-                if (other := tokenizer.id_to_token(index)) not in (None, token):
+                if (other := get_token_content(tokenizer, index)) not in (None, token):
                     raise InputError(
                         f"its id {index} is {other!r}, but the chat template of source "
                         f"{name!r} needs {token!r}, as in the tokenizer that prepared it"
@@ -370,7 +396,7 @@ def _find_missing_tokens(
             exported = (
                 missing_tokens[index].content
                 if index in absent_tokens
-                else tokenizer.id_to_token(index)
+                else get_token_content(tokenizer, index)
             )
             if exported != token.content:
                 logger.warning(
@@ -378,6 +404,30 @@ def _find_missing_tokens(
                     *(index, token.content, corpus.location, exported),
                 )
     return missing_tokens
+
+
+def _find_other_flags(
+    tokenizer: Tokenizer, corpora: Sequence[PreparedCorpus]
+) -> dict[int, AddedToken]:
+    """Return the added tokens whose flags no corpus had, with those of the last corpus."""
+    keys = ["lstrip", "rstrip", "single_word"] + ["normalized"] * bool(tokenizer.normalizer)
+    decoders = [(corpus, corpus.tokenizer.get_added_tokens_decoder()) for corpus in corpora]
+    changed_tokens = {}
+    for index, token in tokenizer.get_added_tokens_decoder().items():
+        variants = [
+            {key: getattr(other, key) for key in keys}
+            for corpus, added_tokens in decoders
+            if (other := added_tokens.get(index))
+            and other.content == token.content
+            and (corpus.has_special_tokens or not other.special)
+        ]
+        if variants and {key: getattr(token, key) for key in keys} not in variants:
+            flags = {"special": token.special, "normalized": token.normalized} | variants[-1]
+            changed_tokens[index] = AddedToken(token.content, **flags)
+    if changed_tokens:
+        contents = [token.content for token in changed_tokens.values()]
+        logger.warning("note: these added tokens get the flags of the corpus: %s", contents)
+    return changed_tokens
 
 
 def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
@@ -388,8 +438,8 @@ def _list_special_ids(tokenizer: Tokenizer) -> list[int]:
     ]
 
 
-def get_prefix_ids(tokenizer: Tokenizer) -> list[int]:
-    encoding = tokenizer.encode("a")
+def get_prefix_ids(tokenizer: Tokenizer, text: str = "a") -> list[int]:
+    encoding = tokenizer.encode(text)
     return list(encoding.ids[: len(list(takewhile(bool, encoding.special_tokens_mask)))])
 
 

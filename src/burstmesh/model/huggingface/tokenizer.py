@@ -8,9 +8,11 @@ A fine-tuned model keeps the other settings and the files of its base's tokenize
 behave alike. Any other tokenizer adds to a text only what the corpus has.
 """
 
+import codecs
 import json
 import logging
 import os
+import re
 import shutil
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -39,6 +41,7 @@ from burstmesh.data.prepare_state import ChatFormat
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
     get_class_defaults,
+    get_token_content,
     is_tokenizer_file,
     load_tokenizer,
 )
@@ -220,6 +223,7 @@ def export_tokenizer(
         stop_ids = document.separator_ids + (declared_ids if is_fine_tuned else [])
         tokenizer, chat = document.corpus_tokenizer or tokenizer, document.chat_format
         _add_tokens(tokenizer, document.added_tokens)
+        has_new_prefix = _replace_prefix(tokenizer, document.text_pair_prefix_ids)
         content = json.loads(tokenizer.to_str())
         is_base = _is_base_tokenizer(source, run.model.init_from)
         model_type = files.read_json(CONFIG_FILE_NAME).get("model_type", "")
@@ -233,7 +237,7 @@ def export_tokenizer(
             config = _convert_to_generic_class(config, content)
             has_dropout = files.read_json(TOKENIZER_FILE_NAME)["model"].get("dropout")
             has_new_rules = document.corpus_tokenizer or has_new_template or has_dropout
-            if document.added_tokens or has_new_rules:
+            if document.added_tokens or has_new_rules or has_new_prefix:
                 copied_names.remove(TOKENIZER_FILE_NAME)
                 tokenizer.save(str(output_directory / TOKENIZER_FILE_NAME))
         else:
@@ -242,7 +246,8 @@ def export_tokenizer(
             added_ids = [i for i in stop_ids if i in tokenizer.get_added_tokens_decoder()]
             if added_ids and not (is_turn_token and "eos" in roles):
                 roles["eos"] = added_ids[0]
-            prefix_ids = get_prefix_ids(tokenizer) if is_base else document.prefix_ids
+            keeps_prefix = is_base or has_new_prefix
+            prefix_ids = get_prefix_ids(tokenizer) if keeps_prefix else document.prefix_ids
             _write_tokenizer(tokenizer, prefix_ids, output_directory)
             config, copied_names = _build_tokenizer_config(content, roles, declared), []
         is_qwen2 = _has_qwen2_rules(content)
@@ -297,24 +302,57 @@ def _write_chat_format(
     chat: ChatFormat, files: _SourceFiles, config: dict[str, Any], output_directory: Path
 ) -> None:
     """Make the export, whose settings are `config`, render conversations as the corpus has them."""
-    source_templates = files.read_selected_templates()
-    templates = {"default": chat.template, "tool_use": chat.tool_template}
-    # Up to version 4, `prepare` recorded neither stop ids nor its tokenizer's tool_use template.
-    is_legacy_copy = not chat.stop_ids and chat.template == source_templates["default"]
-    if templates != source_templates and not is_legacy_copy:
-        config.pop("chat_template", None)
-        for name, text in templates.items():
-            (path := output_directory / _TEMPLATE_FILE_NAMES[name]).unlink(missing_ok=True)
-            if text:
-                path.parent.mkdir(exist_ok=True)
-                path.write_text(text, "utf-8")
     # Naming another token would add it, and so change how texts are split.
     tokenizer = load_tokenizer(str(output_directory / TOKENIZER_FILE_NAME))
     added_tokens = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
     roles = {role: token for role, token in chat.token_variables.items() if token in added_tokens}
     config.update(roles)
+    declared = config
     if (path := output_directory / SPECIAL_TOKENS_FILE_NAME).exists():
-        write_json(path, json.loads(path.read_bytes()) | roles)
+        write_json(path, token_map := json.loads(path.read_bytes()) | roles)
+        declared = config if "added_tokens_decoder" in config else config | token_map
+    for path in (output_directory / name for name in _TEMPLATE_FILE_NAMES.values()):
+        if path.exists():  # `prepare` removes a byte order mark, and transformers renders it.
+            path.write_bytes(path.read_bytes().removeprefix(codecs.BOM_UTF8))
+    source_templates = files.read_selected_templates()
+    templates = {
+        name: text and _format_assignments(text, chat, declared) + text
+        for name, text in (("default", chat.template), ("tool_use", chat.tool_template))
+    }
+    # Up to version 4, `prepare` recorded neither stop ids nor its tokenizer's tool_use template.
+    is_legacy_copy = not chat.stop_ids and chat.template == source_templates["default"]
+    if templates != source_templates and not is_legacy_copy:
+        inline = config.pop("chat_template", None)
+        # Transformers ignores the inline templates if there is any template file.
+        others = {} if select_chat_templates(files.names) else _select_other_templates(inline)
+        if others:
+            named = (templates | others).items()
+            config["chat_template"] = [{"name": n, "template": text} for n, text in named if text]
+        for name, text in templates.items():
+            (path := output_directory / _TEMPLATE_FILE_NAMES[name]).unlink(missing_ok=True)
+            if text and not others:
+                path.parent.mkdir(exist_ok=True)
+                path.write_text(text, "utf-8")
+
+
+def _format_assignments(template: str, chat: ChatFormat, declared: dict[str, Any]) -> str:
+    """Return Jinja lines that give `template` the corpus's tokens where `declared` has others."""
+    lines = []
+    for name in (f"{role}_token" for role in _TOKEN_ROLES if chat.stop_ids):
+        token, expected = declared.get(name), chat.token_variables.get(name)
+        token = token.get("content") if isinstance(token, dict) else token
+        if token != expected and re.search(rf"\b{name}\b", template):
+            value = "undefined" if expected is None else json.dumps(expected, ensure_ascii=False)
+            lines.append(f"{{% set {name} = {value} %}}\n")  # trim_blocks removes the line end.
+    return "".join(lines)
+
+
+def _select_other_templates(inline: object) -> dict[str, str]:
+    """Return the templates in the setting chat_template that only a caller selects, by name."""
+    if isinstance(inline, list):
+        inline = {item["name"]: item["template"] for item in inline}
+    items = inline.items() if isinstance(inline, dict) else ()
+    return {name: text for name, text in items if name not in _TEMPLATE_FILE_NAMES}
 
 
 def _add_tokens(tokenizer: Tokenizer, added_tokens: dict[int, AddedToken]) -> None:
@@ -350,13 +388,29 @@ def _apply_template_settings(tokenizer: Tokenizer, config: dict[str, Any]) -> bo
     }
     if ids == stored_ids:
         return False
-    prefix, suffix = ([tokenizer.id_to_token(index) for index in ids[role]] for role in ids)
+    _set_template(tokenizer, ids["bos"], ids["eos"])
+    return True
+
+
+def _replace_prefix(tokenizer: Tokenizer, prefix_ids: list[int] | None) -> bool:
+    """Make `tokenizer` put `prefix_ids` before a text, if it has them. Return whether it does."""
+    if prefix_ids is None or None in map(tokenizer.id_to_token, prefix_ids):
+        return False
+    encoding = tokenizer.encode("a")
+    start = len(get_prefix_ids(tokenizer)) + encoding.special_tokens_mask.count(0)
+    _set_template(tokenizer, prefix_ids, encoding.ids[start:])
+    return True
+
+
+def _set_template(tokenizer: Tokenizer, prefix_ids: list[int], suffix_ids: list[int]) -> None:
+    prefix, suffix = (
+        [get_token_content(tokenizer, index) for index in ids] for ids in (prefix_ids, suffix_ids)
+    )
     tokenizer.post_processor = processors.TemplateProcessing(
         single=[*prefix, "$A", *suffix],
         pair=[*prefix, "$A", *suffix, *(f"{piece}:1" for piece in (*prefix, "$B", *suffix))],
-        special_tokens=list(zip(prefix + suffix, ids["bos"] + ids["eos"], strict=True)),
+        special_tokens=list(zip(prefix + suffix, prefix_ids + suffix_ids, strict=True)),
     )
-    return True
 
 
 def _convert_to_generic_class(config: dict[str, Any], content: dict[str, Any]) -> dict[str, Any]:
@@ -406,7 +460,7 @@ def _find_token_roles(
 
 def _write_tokenizer(tokenizer: Tokenizer, prefix_ids: list[int], output_directory: Path) -> None:
     """Write a tokenizer.json that adds only `prefix_ids` to a text."""
-    prefix = [tokenizer.id_to_token(index) for index in prefix_ids]
+    prefix = [get_token_content(tokenizer, index) for index in prefix_ids]
     if tokenizer.num_special_tokens_to_add(False) != len(prefix):
         tokenizer.post_processor = processors.TemplateProcessing(
             single=[*prefix, "$A"],
