@@ -62,6 +62,7 @@ A further independent tester (a model) found three defects in that rule. Commit 
   `amend` replaces a `run.toml` that has the comment, and keeps its mode and owner. If it cannot keep them, it warns and leaves the comment.
 - **Corrected:** the first version made a private `run.toml` readable for every user. The tests are in `tests/cli/test_unconfirmed_mark.py`.
 - **Limits:** an earlier release's `init` ignores the comment, as does one that reads the file from a pipe. `local` approves the file that it is given, like `amend`.
+- **Open:** `test_new_lab_approves_no_unconfirmed_list_from_a_pipe` is expected to fail.
 - **Tests:** `test_new_lab_approves_no_list_for_a_fork_that_waits`, `test_only_a_successful_amend_removes_the_unconfirmed_mark`,
   `test_init_approves_no_list_from_the_fork_of_a_lagging_lab`.
 
@@ -83,4 +84,6 @@ A last independent tester (a model) found two more.
 - **Cost:** one empty file and its sync at such a start. Earlier releases ignore it, and the format version stays.
 - **Limits:** K is the first dropped step, since a corrupt tail does not show its last. A lab that has fetched K again, but not a later
   dropped step, looks like any lagging lab. So does one whose fetched record was truncated instead of corrupted.
+- **Open:** after such a truncation, the fork approves a list without the amendment and does not warn:
+  `test_fork_approves_no_list_without_the_amendment_of_a_fetched_truncated_record` is expected to fail.
 - **Tests:** `test_fork_approves_no_list_after_a_start_has_dropped_a_fetched_corrupt_record`, `test_fork_ignores_a_dropped_record_that_is_logged_again`.

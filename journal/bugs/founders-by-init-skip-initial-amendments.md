@@ -9,4 +9,6 @@
 - **Cost:** such a founder scans the sources that the initial amendments add, also when it rebuilds its directory.
 - **Limits:** a `founders.toml` that is hand-written, from an earlier release, rewritten after `init --invite`, or read from a pipe has no comment.
   Its founders run `amend` before their first start. An earlier release's `init` ignores the comment and omits it from its copy.
+- **Open:** without the comment, `init` approves no list and does not warn:
+  `test_founder_with_a_hand_written_founders_file_approves_the_initial_amendments` is expected to fail.
 - **Test:** `test_founder_approves_exactly_the_initial_amendments`.

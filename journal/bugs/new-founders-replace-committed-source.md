@@ -8,4 +8,6 @@
 - **Rejected:** `digest` keys for all sources, with which `amend` would ignore edited `files`.
 - **Cost:** a new lab that gets a `run.toml` with edited `files`, on which `amend` has not run, must delete that comment. The error says so.
 - **Limits:** a source that `amend` adds or replaces in the fork has no comment. An earlier release's `init` ignores the comments, as does one that reads the file from a pipe.
+- **Open:** a new lab approves its incomplete copy of such a source:
+  `test_new_lab_approves_no_incomplete_copy_of_a_source_that_amend_adds_to_a_fork` is expected to fail.
 - **Test:** `test_new_lab_of_a_fork_needs_the_tokens_of_each_added_source`.
