@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import load_founders_id, load_members
 from burstmesh.config.peer import PeerConfig
 from burstmesh.data import checks
@@ -195,4 +196,24 @@ def test_edited_base_is_neither_offered_to_a_founder_nor_accepted_after_join(tmp
     with pytest.raises(InputError, match="different tokenizers"):
         OpenedPeer(path, PeerOptions())
     replace_run_text(path, str(other_base), "./init-from")
+    OpenedPeer(path, PeerOptions())
+
+
+def save_base_with_word(directory, word):
+    (tokenizer := train_tokenizer([TEXT], 270)).add_tokens([word])
+    tokenizer.save(str(directory / "source/tokenizer.json"))
+
+
+def test_data_tokenizer_that_becomes_readable_causes_no_search(tmp_path, monkeypatch):
+    """`join` cannot read a `data.tokenizer` in the inviter's copy of the corpus."""
+    save_base(tmp_path)
+    save_base_with_word(tmp_path, "<think>")
+    data = {"files": prepare_source(tmp_path, "web")["files"], "tokenizer": "web.json"}
+    path = create_lone_peer(tmp_path, model=FINE_TUNING, data=data)
+    (tmp_path / "web.json").rename(tmp_path / "copy.json")
+    digest = checks.hash_configured_tokenizers(load_run_config(path / "run.toml"))
+    assert digest != (path / "tokenizers.digest").read_bytes()
+    (path / "tokenizers.digest").write_bytes(digest)
+    replace_run_text(path, "web.json", "copy.json")
+    monkeypatch.setattr(checks, "_find_word", lambda *_: pytest.fail("the corpus is searched"))
     OpenedPeer(path, PeerOptions())

@@ -90,12 +90,16 @@ def check_sources(
 
 
 def hash_configured_tokenizers(run: RunConfig) -> bytes:
-    """Hash `data.tokenizer` and `model.init_from`: a path by its tokenizer, a Hub name as text."""
-    descriptions = []
+    """Hash `data.tokenizer` and `model.init_from`: a path by its tokenizer, a Hub name as text.
+
+    A space separates the two hashes.
+    """
+    digests = []
     for source in (run.data.tokenizer, run.model.init_from):
         value = _load_optional_tokenizer(source) if source and is_local_source(source) else source
-        descriptions.append(value.to_str() if isinstance(value, Tokenizer) else repr(value))
-    return blake3(repr(descriptions).encode()).hexdigest(16).encode()
+        description = value.to_str() if isinstance(value, Tokenizer) else repr(value)
+        digests.append(blake3(description.encode()).hexdigest(16))
+    return " ".join(digests).encode()
 
 
 def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
@@ -121,8 +125,15 @@ def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
             difference = describe_vocabulary_difference(tokenizer, other) if other else None
         if difference:
             raise _create_tokenizer_error(name, other_name, difference)
-    if prepared and (base_name := f"model.init_from = {run.model.init_from!r}") in configured:
-        _check_added_words(run, base_name, configured[base_name], files)
+
+
+def check_base_words(run: RunConfig, files: Sequence[File]) -> None:
+    """Search `files` for words that only `model.init_from` has added. This can read all of them."""
+    base, prepared = run.model.init_from, {}
+    with suppress(InputError):
+        prepared = _load_corpus_tokenizers(files)
+    if base and prepared and isinstance(tokenizer := _load_optional_tokenizer(base), Tokenizer):
+        _check_added_words(run, f"model.init_from = {base!r}", tokenizer, files)
 
 
 def _load_optional_tokenizer(source: str) -> Tokenizer | Vocabulary | None:

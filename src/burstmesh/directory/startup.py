@@ -25,6 +25,7 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.run import Amendments, NumericsVersion, RunConfig
 from burstmesh.data.checks import (
+    check_base_words,
     check_configured_tokenizers,
     check_sources,
     hash_configured_tokenizers,
@@ -201,11 +202,16 @@ def check_edited_tokenizers(run: RunConfig, path: Path) -> None:
     if not ((run.model.init_from or run.data.tokenizer) and _is_first_start_of_founder(path)):
         return
     digest, digest_path = hash_configured_tokenizers(run), path / TOKENIZERS_DIGEST_FILE_NAME
+    checked_digest = b""
     with contextlib.suppress(OSError):
-        if digest_path.read_bytes() == digest:
-            return
+        checked_digest = digest_path.read_bytes()
+    if checked_digest == digest:
+        return
     streams = open_stored_corpus(run, path, may_lag=True).streams
-    check_configured_tokenizers(run, [file for stream in streams for file in stream.files])
+    files = [file for stream in streams for file in stream.files]
+    check_configured_tokenizers(run, files)
+    if checked_digest.split()[1:] != digest.split()[1:]:  # The hashes of model.init_from.
+        check_base_words(run, files)
     with contextlib.suppress(InputError):  # Without the new digest, the check is repeated.
         replace_file(digest_path, digest)
 
