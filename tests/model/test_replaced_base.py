@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.members import load_founders_id, load_members
+from burstmesh.config.members import format_founders, load_founders_id, load_members
 from burstmesh.config.peer import PeerConfig
 from burstmesh.data import checks
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.directory.creation import NewPeer, create_peer_directories
-from burstmesh.directory.startup import open_run
+from burstmesh.directory.startup import check_edited_tokenizers, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.peer.joining.founding import complete_founding
@@ -217,3 +217,25 @@ def test_data_tokenizer_that_becomes_readable_causes_no_search(tmp_path, monkeyp
     replace_run_text(path, "web.json", "copy.json")
     monkeypatch.setattr(checks, "_find_word", lambda *_: pytest.fail("the corpus is searched"))
     OpenedPeer(path, PeerOptions())
+
+
+def test_search_for_a_base_edited_after_invite_is_deferred_to_each_first_start(tmp_path):
+    with contextlib.ExitStack() as cleanups:
+        deployment = Deployment(tmp_path, cleanups)
+        save_base(tmp_path)
+        data = {"files": prepare_source(tmp_path, "web")["files"]}
+        write_run(tmp_path, model=FINE_TUNING, data=data)
+        deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+        inviter_path, path = deployment.directory / "a", deployment.directory / "b"
+        token = run_cli("invite", inviter_path, "b").stdout.strip()
+        run_cli("invite", inviter_path, "c")  # The inviter keeps collecting founders.
+        save_base_with_word(tmp_path, "web")
+        deployment.start_peer("a", worker_count=0)
+        run_cli("join", token, "--dir", path)
+        assert (path / "tokenizers.digest").read_bytes() == b""
+        result = run_cli("invite", inviter_path, "c", expected_status=2)
+        assert "only the model's has a token for 'web'" in result.stderr
+    founders_text = format_founders(load_members(path / "members.toml"), founders_id="00" * 8)
+    (path / "founders.toml").write_text(founders_text)
+    with pytest.raises(InputError, match="only the model's has a token for 'web'"):
+        check_edited_tokenizers(load_run_config(path / "run.toml"), path)

@@ -197,23 +197,29 @@ def open_run(
         raise InputError(str(error)) from None
 
 
-def check_edited_tokenizers(run: RunConfig, path: Path) -> None:
-    """Before a founder's first start, check tokenizers that have changed since `init` or `join`."""
+def check_edited_tokenizers(run: RunConfig, path: Path, may_search: bool = True) -> bool:
+    """Before a founder's first start, check tokenizers that have changed since `init` or `join`.
+
+    Return False if a search of the corpus is outstanding, since `may_search` is False.
+    """
     if not ((run.model.init_from or run.data.tokenizer) and _is_first_start_of_founder(path)):
-        return
+        return True
     digest, digest_path = hash_configured_tokenizers(run), path / TOKENIZERS_DIGEST_FILE_NAME
     checked_digest = b""
     with contextlib.suppress(OSError):
         checked_digest = digest_path.read_bytes()
     if checked_digest == digest:
-        return
+        return True
     streams = open_stored_corpus(run, path, may_lag=True).streams
     files = [file for stream in streams for file in stream.files]
     check_configured_tokenizers(run, files)
     if checked_digest.split()[1:] != digest.split()[1:]:  # The hashes of model.init_from.
+        if not may_search:
+            return False
         check_base_words(run, files)
     with contextlib.suppress(InputError):  # Without the new digest, the check is repeated.
         replace_file(digest_path, digest)
+    return True
 
 
 def _is_first_start_of_founder(path: Path) -> bool:

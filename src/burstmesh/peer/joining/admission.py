@@ -81,7 +81,7 @@ def issue_token(peer_directory: Path, name: str, lifetime_s: float) -> Token:
             f"{name} could not reach {own.name}, which has no address and no relay; repeat `init` "
             f"with --peer {own.name}=HOST:PORT or --relay NAME=HOST:PORT"
         )
-    collect_run_files(peer_directory)  # A missing file is for this lab to repair.
+    collect_run_files(peer_directory, may_search=True)  # A missing file is for this lab to repair.
     secret = secrets.token_bytes(32)
     invitation = Invitation(
         guest_certificate=create_guest_credential(secret).certificate,

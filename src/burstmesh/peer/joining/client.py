@@ -62,7 +62,7 @@ from burstmesh.peer.joining.messages import (
     Offer,
     RunOffer,
 )
-from burstmesh.peer.joining.run_files import is_run_file
+from burstmesh.peer.joining.run_files import UNCHECKED_BASE_COMMENT, is_run_file
 from burstmesh.storage.files import DIRECTORY_MODE
 
 MAX_ATTEMPT_COUNT = 3
@@ -138,11 +138,13 @@ async def _write_directory(
             if not remaining_count:
                 raise InputError(f"{error}; repeat this command") from None
     assert offer.run
-    replace_file(directory / "run.toml", offer.run.run_text.encode())
+    run_text = offer.run.run_text.removeprefix(UNCHECKED_BASE_COMMENT)
+    replace_file(directory / "run.toml", run_text.encode())
     _save_members(directory, offer)
     run = load_run_config(directory / "run.toml")
     if offer.is_founder:
-        replace_file(directory / TOKENIZERS_DIGEST_FILE_NAME, hash_configured_tokenizers(run))
+        digest = hash_configured_tokenizers(run) if run_text == offer.run.run_text else b""
+        replace_file(directory / TOKENIZERS_DIGEST_FILE_NAME, digest)
         save_amendment_approval(
             directory, CommittedAmendments(0, ()), offer.run.founding_amendments
         )

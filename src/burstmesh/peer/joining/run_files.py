@@ -26,6 +26,11 @@ from burstmesh.model.declared_code import DeclaredCode
 from burstmesh.model.factory_import import has_declared_inputs
 from burstmesh.peer.joining.messages import RunOffer
 
+UNCHECKED_BASE_COMMENT = "# unchecked-base\n"
+"""Precedes an offered run config if the inviter has not searched the corpus for its base's words.
+
+Without it, `join` records the offered tokenizers as checked.
+"""
 _WEIGHT_SUFFIXES = (".safetensors", ".safetensors.index.json")
 
 
@@ -37,13 +42,20 @@ def is_run_file(name: str) -> bool:
     return first in RECEIVED_DIRECTORY_NAMES and not {"", ".", ".."} & {*others}
 
 
-def collect_run_files(peer_directory: Path) -> tuple[RunOffer, dict[str, Path]]:
-    """Also return the path of each file. The corpus keeps the locations of run.toml."""
+def collect_run_files(
+    peer_directory: Path, may_search: bool = False
+) -> tuple[RunOffer, dict[str, Path]]:
+    """Also return the path of each file. The corpus keeps the locations of run.toml.
+
+    With `may_search`, an edited base can cause a search of the corpus, which exceeds the timeout
+    of a guest's request.
+    """
     config = load_peer_config(peer_directory)
     run = load_run_config(peer_directory / "run.toml")
     local_run = load_peer_run_config(peer_directory, config)
-    if accepts_founders(peer_directory):  # `join` records the offered tokenizers as checked.
-        check_edited_tokenizers(local_run, peer_directory)
+    is_checked = not accepts_founders(peer_directory) or check_edited_tokenizers(
+        local_run, peer_directory, may_search
+    )
     paths = {path.name: path for path in peer_directory.glob(MANIFEST_PATTERN)}
     paths["manifest.bin"] = Path(local_run.data.manifest or peer_directory / "manifest.bin")
 
@@ -88,4 +100,5 @@ def collect_run_files(peer_directory: Path) -> tuple[RunOffer, dict[str, Path]]:
         amendments=committed.amendments or approved,
     )
     storage = StorageConfig(keep_interval_steps=config.storage.keep_interval_steps)
-    return RunOffer(format_run_config(run), approved, config.relays, storage, sorted(paths)), paths
+    run_text = ("" if is_checked else UNCHECKED_BASE_COMMENT) + format_run_config(run)
+    return RunOffer(run_text, approved, config.relays, storage, sorted(paths)), paths
