@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 
 import numpy as np
@@ -239,3 +240,17 @@ def test_search_for_a_base_edited_after_invite_is_deferred_to_each_first_start(t
     (path / "founders.toml").write_text(founders_text)
     with pytest.raises(InputError, match="only the model's has a token for 'web'"):
         check_edited_tokenizers(load_run_config(path / "run.toml"), path)
+
+
+@pytest.mark.parametrize("file_name", ["vocab.json", "tokenizer.json"])
+def test_unusable_tokenizer_of_the_base_stops_no_run_on_bare_arrays(tmp_path, file_name):
+    save_base(tmp_path)
+    tokenizer_path = tmp_path / "source/tokenizer.json"
+    normalizer = {"type": "Precompiled", "precompiled_charsmap": None}
+    content = {
+        "vocab.json": {"en": {"a": 0}},
+        "tokenizer.json": json.loads(tokenizer_path.read_text()) | {"normalizer": normalizer},
+    }[file_name]
+    tokenizer_path.unlink()
+    tokenizer_path.with_name(file_name).write_text(json.dumps(content))
+    OpenedPeer(create_lone_peer(tmp_path, model=FINE_TUNING), PeerOptions())

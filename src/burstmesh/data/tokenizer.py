@@ -193,7 +193,12 @@ def select_default_separator(tokenizer: Tokenizer, source: str | None) -> str:
 
 def parse_tokenizer(content: bytes, location: str) -> Tokenizer:
     with report_errors(location):
-        tokenizer = Tokenizer.from_str(content.decode("utf-8-sig"))
+        try:
+            tokenizer = Tokenizer.from_str(content.decode("utf-8-sig"))
+        except BaseException as error:
+            if type(error).__name__ == "PanicException":  # pyo3 does not export this type.
+                raise InputError(f"{location}: {error}") from None
+            raise
     # A tokenizer.json may enable either, which would silently change the text.
     tokenizer.no_truncation()
     tokenizer.no_padding()

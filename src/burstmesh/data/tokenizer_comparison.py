@@ -96,7 +96,9 @@ def encode_if_possible(tokenizer: Tokenizer, text: str) -> list[int] | None:
 def read_vocabulary(source: str, file_names: set[str]) -> Vocabulary | None:
     """Return the tokens in the vocab.json or the SentencePiece model of `source`, if it has one."""
     if "vocab.json" in file_names:
-        tokens = {index: token for token, index in read_model_json(source, "vocab.json").items()}
+        with report_errors(f"{source}: vocab.json"):
+            ids = read_model_json(source, "vocab.json")
+            tokens = {index: token for token, index in ids.items()}
         if "merges.txt" not in file_names:
             return Vocabulary(tokens)
         with report_errors(str(path := fetch_model_file(source, "merges.txt"))):
