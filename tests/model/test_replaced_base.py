@@ -254,3 +254,18 @@ def test_unusable_tokenizer_of_the_base_stops_no_run_on_bare_arrays(tmp_path, fi
     tokenizer_path.unlink()
     tokenizer_path.with_name(file_name).write_text(json.dumps(content))
     OpenedPeer(create_lone_peer(tmp_path, model=FINE_TUNING), PeerOptions())
+
+
+@pytest.mark.parametrize("correction", ["equal_tokenizer", "absent_source"])
+def test_edited_base_is_compared_with_the_source_of_an_amendment(tmp_path, correction):
+    save_base(tmp_path)
+    amendments = [{"from_step": 2, "data": {"sources": [prepare_source(tmp_path, "web")]}}]
+    path = create_lone_peer(tmp_path, model=FINE_TUNING, amendments=amendments)
+    save_other_tokenizer(tmp_path / "source/tokenizer.json")
+    with pytest.raises(InputError, match="different tokenizers"):
+        OpenedPeer(path, PeerOptions())
+    if correction == "equal_tokenizer":
+        shutil.copy(tmp_path / "web.json", tmp_path / "source/tokenizer.json")
+    else:
+        shutil.rmtree(tmp_path / "web")
+    OpenedPeer(path, PeerOptions())

@@ -16,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 from tokenizers import Tokenizer
 
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.locations import resolve_source
 from burstmesh.config.pretrained import (
     TOKENIZER_FILE_NAME,
@@ -35,6 +36,7 @@ from burstmesh.data.formats import (
     TokenArray,
     describe_tokens,
     is_token_file,
+    list_token_files,
     read_tokenizer_name,
 )
 from burstmesh.data.listing_checks import check_matches
@@ -105,14 +107,20 @@ def hash_configured_tokenizers(run: RunConfig) -> bytes:
 def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
     """Compare `data.tokenizer` and `model.init_from` with each other and with those of `files`.
 
-    Unlike `check_sources`, it skips a tokenizer that cannot be loaded, since training needs none.
+    The streams that `run.amendments` add count too. Unlike `check_sources`, it skips a tokenizer
+    that cannot be loaded, since training needs none.
     """
     prepared: dict[str, Tokenizer] = {}
     named: dict[str, Tokenizer] = {}
-    with suppress(InputError):
-        prepared = _load_corpus_tokenizers(files)
-    with suppress(InputError):
-        named = _load_named_tokenizers(files, (), has_others=True)[1]
+    file_groups = [files]
+    for stream in list_added_streams(run.amendments):
+        with suppress(InputError):  # A lab may lack the files of an added stream.
+            file_groups.append(list_token_files(stream.files))
+    for group in file_groups:
+        with suppress(InputError):
+            prepared |= _load_corpus_tokenizers(group)
+        with suppress(InputError):
+            named |= _load_named_tokenizers(group, (), has_others=True)[1]
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
     loaded = {f"{key} = {s!r}": _load_optional_tokenizer(s) for key, s in sources.items() if s}
     configured = {name: value for name, value in loaded.items() if isinstance(value, Tokenizer)}
