@@ -269,3 +269,28 @@ def test_edited_base_is_compared_with_the_source_of_an_amendment(tmp_path, corre
     else:
         shutil.rmtree(tmp_path / "web")
     OpenedPeer(path, PeerOptions())
+
+
+@pytest.mark.parametrize("location", ["working_directory", "hub", "hub_cache"])
+def test_first_start_resolves_a_datatrove_name_only_in_the_cache(tmp_path, monkeypatch, location):
+    save_base(tmp_path)
+    np.arange(200, dtype=np.uint16).tofile(tmp_path / "a.ds")
+    (tmp_path / "a.ds.metadata").write_text("named|2\n200\n1 kT")
+    path = create_lone_peer(tmp_path, model=MODEL, data={"files": ["a.ds"]})
+    replace_run_text(path, "[data]\n", f'[data]\ntokenizer = "{tmp_path / "source"}"\n')
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "cache"))
+    requests = []
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", lambda *a, **_: requests.append(a))
+    (repository := tmp_path / "cache/models--named").joinpath("refs").mkdir(parents=True)
+    (repository / "refs/main").write_text("0" * 40)
+    snapshot = repository / "snapshots" / ("0" * 40)
+    if location != "hub":
+        (directory := snapshot if location == "hub_cache" else tmp_path / "named").mkdir(
+            parents=True
+        )
+        save_other_tokenizer(directory / "tokenizer.json")
+    refusal = pytest.raises(InputError, match="different tokenizers")
+    with refusal if location == "hub_cache" else contextlib.nullcontext():
+        OpenedPeer(path, PeerOptions())
+    assert not requests

@@ -120,7 +120,7 @@ def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
         with suppress(InputError):
             prepared |= _load_corpus_tokenizers(group)
         with suppress(InputError):
-            named |= _load_named_tokenizers(group, (), has_others=True)[1]
+            named |= _load_local_named_tokenizers(group)
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
     loaded = {f"{key} = {s!r}": _load_optional_tokenizer(s) for key, s in sources.items() if s}
     configured = {name: value for name, value in loaded.items() if isinstance(value, Tokenizer)}
@@ -142,6 +142,28 @@ def check_base_words(run: RunConfig, files: Sequence[File]) -> None:
         prepared = _load_corpus_tokenizers(files)
     if base and prepared and isinstance(tokenizer := _load_optional_tokenizer(base), Tokenizer):
         _check_added_words(run, f"model.init_from = {base!r}", tokenizer, files)
+
+
+def _load_local_named_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:
+    """Load datatrove's names that are absolute paths or in the Hugging Face cache.
+
+    A peer's start must depend neither on the Hub nor on its working directory.
+    """
+    tokenizers = {}
+    names = map_in_threads(read_tokenizer_name, files, REQUEST_CONCURRENCY)
+    for name, file in dict(zip(names, files, strict=True)).items():
+        with suppress(InputError, OSError, ValueError):  # The last is for an invalid Hub name.
+            if name and (source := name if is_local_source(name) else _find_cached_model(name)):
+                tokenizers[f"{file.location} (tokenizer {name!r})"] = load_tokenizer(source)
+    return tokenizers
+
+
+def _find_cached_model(source: str) -> str | None:
+    from huggingface_hub import try_to_load_from_cache
+
+    name, _, revision = source.partition("@")
+    path = try_to_load_from_cache(name, TOKENIZER_FILE_NAME, revision=revision or None)
+    return os.path.dirname(os.path.abspath(path)) if isinstance(path, str) else None
 
 
 def _load_optional_tokenizer(source: str) -> Tokenizer | Vocabulary | None:
