@@ -44,6 +44,7 @@ from burstmesh.directory.startup import check_stored_run, get_last_step, lock_di
 from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
+from burstmesh.local.approval import check_list_is_confirmed
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.peer.budget import LOCAL_MESH_VARIABLE
@@ -267,6 +268,7 @@ class LocalMesh:
     def _approve_amendments(self) -> None:
         """One operator owns all peers, so each approves the amendments of the run config."""
         logs = {p.directory: read_committed_amendments(p.directory, True) for p in self.peers}
+        check_list_is_confirmed(self.run, logs)
         path = max(logs, key=lambda directory: logs[directory].step)
         run = replace(self.run, data=replace(self.run.data, manifest=None))
         check_stored_run(run, path, logs[path].step)
