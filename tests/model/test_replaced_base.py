@@ -236,10 +236,11 @@ def test_search_for_a_base_edited_after_invite_is_deferred_to_each_first_start(t
         assert (path / "tokenizers.digest").read_bytes() == b""
         result = run_cli("invite", inviter_path, "c", expected_status=2)
         assert "only the model's has a token for 'web'" in result.stderr
-    founders_text = format_founders(load_members(path / "members.toml"), founders_id="00" * 8)
+    founders, run = load_members(path / "members.toml"), load_run_config(path / "run.toml")
+    founders_text = format_founders(founders, "", run.numerics_version, founders_id="00" * 8)
     (path / "founders.toml").write_text(founders_text)
     with pytest.raises(InputError, match="only the model's has a token for 'web'"):
-        check_edited_tokenizers(load_run_config(path / "run.toml"), path)
+        check_edited_tokenizers(run, path)
 
 
 @pytest.mark.parametrize("file_name", ["vocab.json", "tokenizer.json"])
