@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.members import load_founders_id, load_members
+from burstmesh.config.loader import load_run_config
+from burstmesh.config.members import format_founders, load_founders_id, load_members
 from burstmesh.config.peer import PeerConfig
 from burstmesh.data import checks
 from burstmesh.data.tokenizer import train_tokenizer
 from burstmesh.directory.creation import NewPeer, create_peer_directories
-from burstmesh.directory.startup import open_run
+from burstmesh.directory.startup import check_edited_tokenizers, open_run
 from burstmesh.errors import InputError
 from burstmesh.model.engines import get_layout
 from burstmesh.peer.joining.founding import complete_founding
@@ -196,3 +198,100 @@ def test_edited_base_is_neither_offered_to_a_founder_nor_accepted_after_join(tmp
         OpenedPeer(path, PeerOptions())
     replace_run_text(path, str(other_base), "./init-from")
     OpenedPeer(path, PeerOptions())
+
+
+def save_base_with_word(directory, word):
+    (tokenizer := train_tokenizer([TEXT], 270)).add_tokens([word])
+    tokenizer.save(str(directory / "source/tokenizer.json"))
+
+
+def test_data_tokenizer_that_becomes_readable_causes_no_search(tmp_path, monkeypatch):
+    """`join` cannot read a `data.tokenizer` in the inviter's copy of the corpus."""
+    save_base(tmp_path)
+    save_base_with_word(tmp_path, "<think>")
+    data = {"files": prepare_source(tmp_path, "web")["files"], "tokenizer": "web.json"}
+    path = create_lone_peer(tmp_path, model=FINE_TUNING, data=data)
+    (tmp_path / "web.json").rename(tmp_path / "copy.json")
+    digest = checks.hash_configured_tokenizers(load_run_config(path / "run.toml"))
+    assert digest != (path / "tokenizers.digest").read_bytes()
+    (path / "tokenizers.digest").write_bytes(digest)
+    replace_run_text(path, "web.json", "copy.json")
+    monkeypatch.setattr(checks, "_find_word", lambda *_: pytest.fail("the corpus is searched"))
+    OpenedPeer(path, PeerOptions())
+
+
+def test_search_for_a_base_edited_after_invite_is_deferred_to_each_first_start(tmp_path):
+    with contextlib.ExitStack() as cleanups:
+        deployment = Deployment(tmp_path, cleanups)
+        save_base(tmp_path)
+        data = {"files": prepare_source(tmp_path, "web")["files"]}
+        write_run(tmp_path, model=FINE_TUNING, data=data)
+        deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+        inviter_path, path = deployment.directory / "a", deployment.directory / "b"
+        token = run_cli("invite", inviter_path, "b").stdout.strip()
+        run_cli("invite", inviter_path, "c")  # The inviter keeps collecting founders.
+        save_base_with_word(tmp_path, "web")
+        deployment.start_peer("a", worker_count=0)
+        run_cli("join", token, "--dir", path)
+        assert (path / "tokenizers.digest").read_bytes() == b""
+        result = run_cli("invite", inviter_path, "c", expected_status=2)
+        assert "only the model's has a token for 'web'" in result.stderr
+    founders, run = load_members(path / "members.toml"), load_run_config(path / "run.toml")
+    founders_text = format_founders(founders, "", run.numerics_version, founders_id="00" * 8)
+    (path / "founders.toml").write_text(founders_text)
+    with pytest.raises(InputError, match="only the model's has a token for 'web'"):
+        check_edited_tokenizers(run, path)
+
+
+@pytest.mark.parametrize("file_name", ["vocab.json", "tokenizer.json"])
+def test_unusable_tokenizer_of_the_base_stops_no_run_on_bare_arrays(tmp_path, file_name):
+    save_base(tmp_path)
+    tokenizer_path = tmp_path / "source/tokenizer.json"
+    normalizer = {"type": "Precompiled", "precompiled_charsmap": None}
+    content = {
+        "vocab.json": {"en": {"a": 0}},
+        "tokenizer.json": json.loads(tokenizer_path.read_text()) | {"normalizer": normalizer},
+    }[file_name]
+    tokenizer_path.unlink()
+    tokenizer_path.with_name(file_name).write_text(json.dumps(content))
+    OpenedPeer(create_lone_peer(tmp_path, model=FINE_TUNING), PeerOptions())
+
+
+@pytest.mark.parametrize("correction", ["equal_tokenizer", "absent_source"])
+def test_edited_base_is_compared_with_the_source_of_an_amendment(tmp_path, correction):
+    save_base(tmp_path)
+    amendments = [{"from_step": 2, "data": {"sources": [prepare_source(tmp_path, "web")]}}]
+    path = create_lone_peer(tmp_path, model=FINE_TUNING, amendments=amendments)
+    save_other_tokenizer(tmp_path / "source/tokenizer.json")
+    with pytest.raises(InputError, match="different tokenizers"):
+        OpenedPeer(path, PeerOptions())
+    if correction == "equal_tokenizer":
+        shutil.copy(tmp_path / "web.json", tmp_path / "source/tokenizer.json")
+    else:
+        shutil.rmtree(tmp_path / "web")
+    OpenedPeer(path, PeerOptions())
+
+
+@pytest.mark.parametrize("location", ["working_directory", "hub", "hub_cache"])
+def test_first_start_resolves_a_datatrove_name_only_in_the_cache(tmp_path, monkeypatch, location):
+    save_base(tmp_path)
+    np.arange(200, dtype=np.uint16).tofile(tmp_path / "a.ds")
+    (tmp_path / "a.ds.metadata").write_text("named|2\n200\n1 kT")
+    path = create_lone_peer(tmp_path, model=MODEL, data={"files": ["a.ds"]})
+    replace_run_text(path, "[data]\n", f'[data]\ntokenizer = "{tmp_path / "source"}"\n')
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "cache"))
+    requests = []
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", lambda *a, **_: requests.append(a))
+    (repository := tmp_path / "cache/models--named").joinpath("refs").mkdir(parents=True)
+    (repository / "refs/main").write_text("0" * 40)
+    snapshot = repository / "snapshots" / ("0" * 40)
+    if location != "hub":
+        (directory := snapshot if location == "hub_cache" else tmp_path / "named").mkdir(
+            parents=True
+        )
+        save_other_tokenizer(directory / "tokenizer.json")
+    refusal = pytest.raises(InputError, match="different tokenizers")
+    with refusal if location == "hub_cache" else contextlib.nullcontext():
+        OpenedPeer(path, PeerOptions())
+    assert not requests

@@ -16,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 from tokenizers import Tokenizer
 
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.locations import resolve_source
 from burstmesh.config.pretrained import (
     TOKENIZER_FILE_NAME,
@@ -35,6 +36,7 @@ from burstmesh.data.formats import (
     TokenArray,
     describe_tokens,
     is_token_file,
+    list_token_files,
     read_tokenizer_name,
 )
 from burstmesh.data.listing_checks import check_matches
@@ -90,25 +92,35 @@ def check_sources(
 
 
 def hash_configured_tokenizers(run: RunConfig) -> bytes:
-    """Hash `data.tokenizer` and `model.init_from`: a path by its tokenizer, a Hub name as text."""
-    descriptions = []
+    """Hash `data.tokenizer` and `model.init_from`: a path by its tokenizer, a Hub name as text.
+
+    A space separates the two hashes.
+    """
+    digests = []
     for source in (run.data.tokenizer, run.model.init_from):
         value = _load_optional_tokenizer(source) if source and is_local_source(source) else source
-        descriptions.append(value.to_str() if isinstance(value, Tokenizer) else repr(value))
-    return blake3(repr(descriptions).encode()).hexdigest(16).encode()
+        description = value.to_str() if isinstance(value, Tokenizer) else repr(value)
+        digests.append(blake3(description.encode()).hexdigest(16))
+    return " ".join(digests).encode()
 
 
 def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
     """Compare `data.tokenizer` and `model.init_from` with each other and with those of `files`.
 
-    Unlike `check_sources`, it skips a tokenizer that cannot be loaded, since training needs none.
+    The streams that `run.amendments` add count too. Unlike `check_sources`, it skips a tokenizer
+    that cannot be loaded, since training needs none.
     """
     prepared: dict[str, Tokenizer] = {}
     named: dict[str, Tokenizer] = {}
-    with suppress(InputError):
-        prepared = _load_corpus_tokenizers(files)
-    with suppress(InputError):
-        named = _load_named_tokenizers(files, (), has_others=True)[1]
+    file_groups = [files]
+    for stream in list_added_streams(run.amendments):
+        with suppress(InputError):  # A lab may lack the files of an added stream.
+            file_groups.append(list_token_files(stream.files))
+    for group in file_groups:
+        with suppress(InputError):
+            prepared |= _load_corpus_tokenizers(group)
+        with suppress(InputError):
+            named |= _load_local_named_tokenizers(group)
     sources = {"data.tokenizer": run.data.tokenizer, "model.init_from": run.model.init_from}
     loaded = {f"{key} = {s!r}": _load_optional_tokenizer(s) for key, s in sources.items() if s}
     configured = {name: value for name, value in loaded.items() if isinstance(value, Tokenizer)}
@@ -121,8 +133,37 @@ def check_configured_tokenizers(run: RunConfig, files: Sequence[File]) -> None:
             difference = describe_vocabulary_difference(tokenizer, other) if other else None
         if difference:
             raise _create_tokenizer_error(name, other_name, difference)
-    if prepared and (base_name := f"model.init_from = {run.model.init_from!r}") in configured:
-        _check_added_words(run, base_name, configured[base_name], files)
+
+
+def check_base_words(run: RunConfig, files: Sequence[File]) -> None:
+    """Search `files` for words that only `model.init_from` has added. This can read all of them."""
+    base, prepared = run.model.init_from, {}
+    with suppress(InputError):
+        prepared = _load_corpus_tokenizers(files)
+    if base and prepared and isinstance(tokenizer := _load_optional_tokenizer(base), Tokenizer):
+        _check_added_words(run, f"model.init_from = {base!r}", tokenizer, files)
+
+
+def _load_local_named_tokenizers(files: Sequence[File]) -> dict[str, Tokenizer]:
+    """Load datatrove's names that are absolute paths or in the Hugging Face cache.
+
+    A peer's start must depend neither on the Hub nor on its working directory.
+    """
+    tokenizers = {}
+    names = map_in_threads(read_tokenizer_name, files, REQUEST_CONCURRENCY)
+    for name, file in dict(zip(names, files, strict=True)).items():
+        with suppress(InputError, OSError, ValueError):  # The last is for an invalid Hub name.
+            if name and (source := name if is_local_source(name) else _find_cached_model(name)):
+                tokenizers[f"{file.location} (tokenizer {name!r})"] = load_tokenizer(source)
+    return tokenizers
+
+
+def _find_cached_model(source: str) -> str | None:
+    from huggingface_hub import try_to_load_from_cache
+
+    name, _, revision = source.partition("@")
+    path = try_to_load_from_cache(name, TOKENIZER_FILE_NAME, revision=revision or None)
+    return os.path.dirname(os.path.abspath(path)) if isinstance(path, str) else None
 
 
 def _load_optional_tokenizer(source: str) -> Tokenizer | Vocabulary | None:
