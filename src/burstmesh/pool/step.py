@@ -318,7 +318,7 @@ class PoolStep:
     def _handle_total(
         self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
     ) -> None:
-        if self._pool.audits.norms.awaits_reference(self._context.run, assignment.step):
+        if self._awaits_reference(assignment):
             self._early_totals.append((assignment, gradient_index, total))
             return
         self.auditor.handle_total(assignment, gradient_index, total)
@@ -327,6 +327,15 @@ class PoolStep:
         else:
             self._deliveries.update_hold()
             self._pool.reconcile_now()
+
+    def _awaits_reference(self, assignment: Assignment) -> bool:
+        """A doubt in this step holds the older step's delivery, and its verdict needs the totals.
+
+        So it ends the wait. The auditor then audits the largest terms, as without any reference.
+        """
+        if not self._pool.audits.norms.awaits_reference(self._context.run, assignment.step):
+            return False
+        return not (self._deliveries.is_held and self.auditor.has_doubt())
 
     def _get_deliverable(self, assignment: Assignment) -> int:
         is_open, ledger = assignment in self.scheduler.assignments, self._pool.manager.ledger
