@@ -248,6 +248,27 @@ def test_the_only_remote_host_audits_a_local_retry_of_its_own_task(
     assert len(simulated.sums) <= delivered_count
 
 
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_an_earlier_result_of_the_verifier_does_not_confirm_a_local_retry(is_faulty):
+    simulated = PilotPool(1, [1], audit_fraction=1, has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    (remote,) = simulated.machines
+    simulated.list_workers(remote)[0].process.slowdown = 6
+    if is_faulty:
+        simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
+    simulated.start_step()
+    simulated.wait_until(lambda: simulated.counters["verification"])
+    assert not simulated.totals
+    simulated.kill_workers(remote)
+    simulated.add_local_workers(1)
+    simulated.wait_until(lambda: simulated.counters["retry"])
+    simulated.start_worker(remote)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert bool(simulated.sums) != is_faulty
+    if not is_faulty:
+        simulated.finish_step()
+
+
 def test_a_slow_remote_host_gets_the_time_to_sample_the_peers_machine():
     simulated = PilotPool(1, [], audit_fraction=0.5, has_earlier_norms=True)
     simulated.set_verifier_launch_delay(0)

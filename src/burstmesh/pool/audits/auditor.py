@@ -383,7 +383,11 @@ class Auditor:
         return [chunk.index for chunk in chunks if chunk.chunk and chunk.stage_index == stage_index]
 
     def _add_attempt(self, attempt: Attempt) -> Audit:
-        """Return the audit of `attempt`. A retry voids the repetitions on its own host."""
+        """Return the audit of `attempt`. A retry voids the repetitions on its own host.
+
+        That includes a complete result of the verifier, which would decide the audit before
+        `_choose_repeaters` can require a remote host. A mismatch remains as evidence.
+        """
         context, assignment, indices = self._context, attempt.task.assignment, attempt.task.indices
         audits = self._open[assignment].audits
         if not (audit := audits.get(indices)):
@@ -393,9 +397,15 @@ class Auditor:
             is_custom = context.run.model.family == "custom"
             audit = audits[indices] = Audit(assignment, indices, *fields, is_custom)
         for worker in [worker for worker in attempt.lineage if worker not in audit.workers]:
+            is_local = self._manager.is_on_peer_machine
+            is_first_local = is_local(worker) and not any(map(is_local, audit.workers))
             audit.workers[worker] = None
             for role_id, result in list(audit.repetitions.items()):
-                if result.worker and not is_independent(worker, result.worker):
+                if result.worker:
+                    is_void = not is_independent(worker, result.worker)
+                else:
+                    is_void = is_first_local and result.is_complete and not audit.has_mismatch
+                if is_void:
                     del audit.repetitions[role_id]
             if task := audit.task:
                 task.avoided_workers += (worker,)
