@@ -374,3 +374,38 @@ def test_a_divergence_is_reported_although_remote_workers_never_finish_its_audit
         oldest_worker.stop("killed")
         simulated.advance_time(SHARD_S)
     assert simulated.counters["death"] > 3 and simulated.failures
+
+
+@pytest.mark.parametrize("deferral_s", [1, RESTART_TIMEOUT_S + 1])
+def test_peer_machine_waits_for_the_first_worker_of_a_deferred_pilot(monkeypatch, deferral_s):
+    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
+    simulated = PilotPool(1, [], audit_fraction=1, has_earlier_norms=True)
+    simulated.set_verifier_launch_delay(0)
+    simulated.corruptions[simulated.add_local_workers(1)] = flip_low_bit
+    simulated.pool.manager._start_deadline = None  # As if the peer had launched that worker.
+    transport, node = Mock(), Mock(**{"completion.is_confirmed": False})
+    access = worker_access.WorkerAccess(Mock(), Mock(), transport, "127.0.0.1:1")
+    certificate = Mock(subject={"commonName": "pilot"})
+    transport.is_worker_deferred(certificate)
+    access.update_pilots(node, simulated.pool)
+    simulated.advance_time(deferral_s)
+    access.admit_earlier_credentials()
+    transport.is_worker_deferred(certificate)
+    access.update_pilots(node, simulated.pool)
+    simulated.start_step()
+    simulated.advance_time(SHARD_S)
+    simulated.add_machine(1)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert not simulated.sums
+
+
+def test_the_end_of_a_deferral_restarts_the_wait_only_once(monkeypatch):
+    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
+    transport, pool = Mock(), Mock()
+    access = worker_access.WorkerAccess(Mock(), Mock(), transport, "127.0.0.1:1")
+    transport.is_worker_deferred(Mock(subject={"commonName": "pilot"}))
+    for _ in range(3):
+        access.update_pilots(Mock(), pool)
+        access.admit_earlier_credentials()
+    calls = pool.manager.expect_external_worker.call_args_list
+    assert [call.kwargs["was_deferred"] for call in calls] == [False, True, False]

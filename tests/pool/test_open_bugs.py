@@ -1,11 +1,7 @@
 """Open bugs of a pool's checks, in simulated time. docs/known-issues.md has a row for each."""
 
-from unittest.mock import Mock
-
 import pytest
 
-from burstmesh.peer import worker_access
-from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.transfer.messages import CpuSet, Host
 from burstmesh.worker.compute import SumEmitter
@@ -16,7 +12,6 @@ from tests.pool.test_outlier_references import run_steps_of_other_labs
 from tests.pool.test_torch_audits import CHUNKS, create_audit, create_term, do_results_agree
 from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
-from tests.support.pool_simulation import SHARD_S
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker is refused")
@@ -106,31 +101,3 @@ def test_peer_machine_delivers_one_turn_of_wrong_steps_if_other_labs_overtake_it
     last_size, simulated.allows_wrong_sum = simulated.pool.context.chunks[-1].size, lambda _: True
     simulated.corruptions[peer_machine] = lambda v: len(v) == last_size and flip_low_bit(v)
     assert sum(run_steps_of_other_labs(simulated, 16)) <= 4  # A turn of two machines.
-
-
-EXPIRED_WAIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the wait begins at the deferred handshake"
-)
-
-
-@pytest.mark.parametrize("deferral_s", [1, pytest.param(RESTART_TIMEOUT_S + 1, marks=EXPIRED_WAIT)])
-def test_peer_machine_waits_for_the_first_worker_of_a_deferred_pilot(monkeypatch, deferral_s):
-    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
-    simulated = PilotPool(1, [], audit_fraction=1, has_earlier_norms=True)
-    simulated.set_verifier_launch_delay(0)
-    simulated.corruptions[simulated.add_local_workers(1)] = flip_low_bit
-    simulated.pool.manager._start_deadline = None  # As if the peer had launched that worker.
-    transport, node = Mock(), Mock(**{"completion.is_confirmed": False})
-    access = worker_access.WorkerAccess(Mock(), Mock(), transport, "127.0.0.1:1")
-    certificate = Mock(subject={"commonName": "pilot"})
-    transport.is_worker_deferred(certificate)
-    access.update_pilots(node, simulated.pool)
-    simulated.advance_time(deferral_s)
-    access.admit_earlier_credentials()
-    transport.is_worker_deferred(certificate)
-    access.update_pilots(node, simulated.pool)
-    simulated.start_step()
-    simulated.advance_time(SHARD_S)
-    simulated.add_machine(1)
-    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
-    assert not simulated.sums

@@ -60,11 +60,14 @@ class WorkerAccess:
         self._pending_renewer: CredentialRenewer | None = None
         self._has_external_connection = False
         """Whether a pilot or a worker that no peer launched has begun a handshake."""
+        self._has_ended_deferral = False
+        """Whether the pool has yet to learn that such a connection is no longer deferred."""
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
         """Call this once the transport has all revocations, which a restored directory may lack."""
-        self._own_digests = None
+        if self._own_digests is not None:
+            self._own_digests, self._has_ended_deferral = None, self._has_external_connection
         renewer, self._pending_renewer = self._pending_renewer, None
         if renewer:
             renewer.start(self._runtime, lambda: self._transport.revocations)
@@ -103,7 +106,8 @@ class WorkerAccess:
         pool.manager.is_run_finished = node.completion.is_confirmed
         self.release_pilots(node)
         if self._has_external_connection:
-            pool.manager.expect_external_worker()
+            pool.manager.expect_external_worker(was_deferred=self._has_ended_deferral)
+            self._has_ended_deferral = False
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))
         if is_receiving_paused():

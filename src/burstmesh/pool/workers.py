@@ -104,9 +104,12 @@ class WorkerManager:
             return [worker for worker in workers if not self.is_on_peer_machine(worker)]
         return workers
 
-    def expect_external_worker(self) -> None:
-        """A pilot or a worker that the peer has not launched has connected. The first counts."""
-        if self._start_deadline is None:
+    def expect_external_worker(self, was_deferred: bool = False) -> None:
+        """A pilot or a worker that the peer has not launched has connected. The first counts.
+
+        With `was_deferred`, the peer admits it only now, so the wait begins again.
+        """
+        if self._start_deadline is None or (was_deferred and self._start_deadline > -math.inf):
             self._start_deadline = self._context.get_time() + RESTART_TIMEOUT_S
 
     def get_restart_deadline(self) -> float | None:
