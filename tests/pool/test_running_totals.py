@@ -114,6 +114,38 @@ def test_a_retry_adds_only_the_chunks_that_the_total_lacks(is_open, leaf_probabi
     assert (simulated.counters["retry"], simulated.counters["total_lost"]) == (1, 0)
 
 
+def test_a_total_that_opens_with_partly_delivered_retries_sends_all_chunks_of_later_tasks():
+    profile = {"workers_per_machine": 2, "core_count": 2, "has_host_aggregators": True}
+    simulated = SimulatedPool(
+        6, workers=2, cap_bytes=2 * 10**9, get_bits=lambda _: 5.0, profile=profile
+    )
+    simulated.run_step()
+    simulated.start_step()
+    groups = simulated.pool.step.groups
+
+    def list_open_totals():
+        return [node for node in groups.list_nodes() if node.is_open]
+
+    def list_partly_delivered(tasks):
+        return [task for task in tasks if task.missing != task.assignment.gradient_indices]
+
+    def kill_aggregator():
+        """Without a total, the first round forms a group, which sends to the peer."""
+        for total in list_open_totals():
+            if total.role and total.role.worker.name in simulated.launcher.workers:
+                simulated.get_worker(total.role.worker).stop("killed")
+        return list_partly_delivered(simulated.tasks)
+
+    simulated.wait_until(kill_aggregator)
+    for record in simulated.pool.manager.list_computing():
+        simulated.get_worker(record).stop("killed")
+    simulated.wait_until(list_open_totals)
+    (total,) = list_open_totals()
+    assert list_partly_delivered(total.list_tasks()) == total.list_tasks()
+    simulated.finish_step()
+    assert len(total.shards) == 6
+
+
 def test_totals_leave_without_a_late_task():
     simulated = create_pool(3)
     simulated.start_step()

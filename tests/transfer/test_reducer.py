@@ -74,3 +74,24 @@ def test_a_size_from_a_replaced_role_is_ignored_and_an_impossible_one_is_refused
     assert link.send.call_count == 1
     with pytest.raises(ProtocolError):
         reducer.handle_size(link, SumSize(7, 1, 5, 0, MAX_SUM_BYTES + 1))
+
+
+def test_a_chunk_is_requested_from_an_input_that_gains_a_shard_which_the_chunk_lacks():
+    """Input 3 is an open total, which first takes the task of input 1 and then that of input 2."""
+    chunks, listener, link = build_layout(2, is_tied=False).gradient_chunks, Mock(), Mock()
+    runtime = Mock(get_time=lambda: 0.0)
+    reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener, Mock())
+    step_id, gradient_indices = StepId(1, b""), ChunkSet.from_indices([0, 1])
+    first, second = (InputSpec(i, ShardSet.from_indices([i]), gradient_indices) for i in (1, 2))
+    reducer.set_node(7, step_id, gradient_indices, [first, second])
+    reducer.handle_offer(link, Offer(1, 7, 1, (4, 1)))
+    reducer.handle_sum(link, Sum(7, 1, 0, first.shards, b""), b"")
+    listener.handle_addend.assert_called_once_with(1, 0, first.shards)
+    for specs in (
+        [InputSpec(3, first.shards, gradient_indices), second],
+        [InputSpec(3, first.shards | second.shards, gradient_indices)],
+    ):
+        reducer.set_node(7, step_id, gradient_indices, specs)
+    reducer.handle_offer(link, Offer(1, 7, 3, (5, 1)))
+    (credit,) = link.send.call_args.args
+    assert (credit.role_id, list(credit.requested), list(credit.received)) == (5, [0, 1], [])

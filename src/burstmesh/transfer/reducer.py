@@ -186,7 +186,10 @@ class Reducer:
         specs: Iterable[InputSpec],
         is_open: bool = False,
     ) -> None:
-        """Add or update a node. Its `missing`, and the chunks of each input, can only shrink."""
+        """Add or update a node.
+
+        Its `missing` can only shrink. So can the chunks of each input, unless its shards grow.
+        """
         node = self._nodes.setdefault(node_id, _Node(node_id, step_id, missing.mask))
         node.missing &= missing.mask
         node.is_open, node.was_open = is_open, node.was_open or is_open
@@ -195,7 +198,12 @@ class Reducer:
         previous, node.inputs = node.inputs, {}
         for spec in specs:
             source = previous.pop(spec.input_id, None) or self._create_input(node, spec)
-            source.shards = spec.shards  # Those of an open node grow.
+            if source.shards != spec.shards:
+                # The input is an open node with a new task, and has sent nothing. An accumulator
+                # that contains all its earlier shards may lack the new ones.
+                grown = self._create_input(node, spec)
+                source.shards = grown.shards
+                source.pending, source.received = grown.pending, grown.received
             source.pending &= spec.chunks.mask & node.missing
             self._cancel_requests(source, source.requested & ~source.pending)
             node.inputs[spec.input_id] = source
