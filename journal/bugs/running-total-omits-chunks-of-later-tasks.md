@@ -13,3 +13,5 @@
 - **Cost.** One pass over the peer's incomplete chunks in each reconciliation that adds tasks to a total. It was not measured.
 - **Tests.** `test_a_chunk_is_requested_from_an_input_that_gains_a_shard_which_the_chunk_lacks`,
   `test_a_total_that_opens_with_partly_delivered_retries_sends_all_chunks_of_later_tasks`.
+- **On real processes.** A script killed a pilot's aggregator in the first round of each step, and both workers once the peer had
+  received sums. Before the fix, the peer crashed in the third such step. After it, ten such steps committed and equalled the reference.
