@@ -6,5 +6,7 @@
 - **Cause:** in tokenizers 0.23, `id_to_token` returns the normalized content, which `token_to_id` does not accept. The same
   mistake printed a false note, lost a stop token, and put names without an id into the exported post-processor.
 - **Fix:** those callers use `get_token_content`. `export` also reads `stop_ids`, for corpora whose `stop_tokens` are normalized.
+- **Regression:** a second tester (a model) found that a run that an earlier release began was then exported without that stop token,
+  since `answer_stop_ids` in its provenance.json lacks it. `export` now adds the `stop_ids` and `final_ids` of the same record.
 - **Cost:** none.
 - **Test:** `tests/model/test_export_normalized_tokens.py`.

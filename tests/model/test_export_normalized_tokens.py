@@ -1,12 +1,14 @@
 """An export identifies an added token by its content, even if the normalizer changes that."""
 
 import json
+import shutil
 
 import pytest
 from tokenizers import AddedToken, Tokenizer, models, normalizers, processors
 
+from burstmesh import api
 from tests.model.test_export import export_run
-from tests.support.runs import create_run, run_cli
+from tests.support.runs import create_run, run_cli, write_run
 
 TEMPLATE = "{% for m in messages %}{{ m.role }}: {{ m.content }} <|im_end|> {% endfor %}"
 SYMBOLS = ["<unk>", "▁", *map(chr, range(33, 127))]
@@ -49,3 +51,44 @@ def test_chats_with_normalized_tokens_are_exported(tmp_path, caplog, has_normali
     generation = json.loads((output / "generation_config.json").read_text())
     assert generation["eos_token_id"] == [END_OF_TURN, BOS + 1]
     assert Tokenizer.from_file(str(output / "tokenizer.json")).encode("").tokens == ["<s>"]
+
+
+def begin_earlier_run(directory, record, **recorded_fields):
+    """Begin a run of `record`, with `recorded_fields` in its source's format in provenance.json."""
+    (directory / "chats.jsonl").write_text(json.dumps(record) + "\n")
+    options = ("--format", "chat", "--tokenizer", directory / "tokenizer", "--held-out-fraction", 0)
+    run_cli("prepare", directory / "chats.jsonl", "--output", directory / "chats", *options)
+    content = json.loads((directory / "tokenizer/tokenizer.json").read_text())
+    (directory / "plain.json").write_text(json.dumps(content | {"post_processor": None}))
+    data = {"files": ["chats/train-*.npy"], "tokenizer": "plain.json"}
+    run_path = write_run(directory, model={"vocab_size": 128}, data=data)
+    run_cli("reference", run_path, "--dir", directory / "run", "--processes", 1, "--until-step", 0)
+    (path,) = (directory / "run").rglob("provenance.json")
+    provenance = json.loads(path.read_text())
+    provenance["source_formats"]["default"] |= recorded_fields
+    path.write_text(json.dumps(provenance))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_earlier_run_is_exported_with_its_normalized_stop_token(tmp_path, is_deleted):
+    messages = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": "Hello"}]
+    begin_earlier_run(tmp_path, {"messages": messages}, answer_stop_ids=[BOS + 1])
+    if is_deleted:
+        shutil.rmtree(tmp_path / "chats")
+    api.export_model(tmp_path / "run", tmp_path / "model")
+    generation = json.loads((tmp_path / "model/generation_config.json").read_text())
+    assert generation["eos_token_id"] == [END_OF_TURN, BOS + 1]
+
+
+NO_RECORDED_PREFIX = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="earlier releases recorded no prefix"
+)
+
+
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=NO_RECORDED_PREFIX)])
+def test_earlier_run_is_exported_with_the_start_token_of_its_text_pairs(tmp_path, is_deleted):
+    begin_earlier_run(tmp_path, {"prompt": "Hi", "completion": " you"}, text_pair_prefixes=[])
+    if is_deleted:
+        shutil.rmtree(tmp_path / "chats")
+    api.export_model(tmp_path / "run", tmp_path / "model")
+    assert Tokenizer.from_file(str(tmp_path / "model/tokenizer.json")).encode("").ids == [BOS]

@@ -123,11 +123,7 @@ def describe_source(
         for i, token in chat_tokens.items()
         if i in sampled_ids or token.content in texts
     }
-    text_pair_prefixes = [
-        get_prefix_ids(corpus.tokenizer, select_separator(corpus.tokenizer, corpus.eos_token))
-        for corpus in corpora
-        if any(part.text_pair_count for part in corpus.state.parts)
-    ]
+    text_pair_prefixes = _list_text_pair_prefixes(corpora)
     return SourceFormat(
         separator_ids,
         answer_stop_ids,
@@ -141,6 +137,23 @@ def describe_source(
         bool(text_pair_prefixes),
         text_pair_prefixes,
     )
+
+
+def _list_text_pair_prefixes(corpora: Sequence[PreparedCorpus]) -> list[list[int]]:
+    return [
+        get_prefix_ids(corpus.tokenizer, select_separator(corpus.tokenizer, corpus.eos_token))
+        for corpus in corpora
+        if any(part.text_pair_count for part in corpus.state.parts)
+    ]
+
+
+def _restore_stop_ids(recorded: SourceFormat) -> SourceFormat:
+    """Earlier releases omitted normalized tokens from `answer_stop_ids`, but from no other list."""
+    chat_ids = recorded.chat_format.stop_ids if recorded.chat_format else []
+    if {*chat_ids, *recorded.final_ids} <= {*recorded.answer_stop_ids}:
+        return recorded
+    ids = dict.fromkeys([*chat_ids, *recorded.answer_stop_ids, *recorded.final_ids])
+    return msgspec.structs.replace(recorded, answer_stop_ids=list(ids))
 
 
 def _may_have_only_text_pairs(corpus: PreparedCorpus, chat: ChatFormat, run: RunConfig) -> bool:
@@ -300,7 +313,8 @@ def _read_sources(
     corpora: dict[str, PreparedCorpus] = {}
     formats, errors = {}, []
     for source in run.data.list_sources():
-        source_format = recorded_formats.get(source.name)
+        if source_format := recorded_formats.get(source.name):
+            source_format = _restore_stop_ids(source_format)
         try:
             if source.name in source_changes:
                 raise InputError(source_changes[source.name])
@@ -316,6 +330,9 @@ def _read_sources(
                 stop_ids = _scan_answer_stop_ids(source_files, run, tokenizer)
                 sampled_ids = list(_count_tokens(source_files, run))
                 source_format = SourceFormat([], stop_ids, True, None, sampled_ids)
+            elif source_format and not source_format.text_pair_prefixes:
+                prefixes = _list_text_pair_prefixes(source_corpora)
+                source_format = msgspec.structs.replace(source_format, text_pair_prefixes=prefixes)
         except InputError as error:
             errors += [error] if source.weight and not source_format else []
         if source.weight and source_format:
