@@ -231,3 +231,17 @@ def test_exported_template_renders_the_text_of_the_corpus(tmp_path, difference):
     exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
     ids = exported.apply_chat_template(messages, return_dict=True)["input_ids"]
     assert ids == np.load(tmp_path / "chats/train-000000.npy").tolist()
+
+
+def test_llama_class_keeps_the_start_token_of_text_pairs(tmp_path):
+    config = json.loads((path := tmp_path / "source/tokenizer_config.json").read_text())
+    config |= {"tokenizer_class": "LlamaTokenizer", "bos_token": "<tool>"}
+    path.write_text(json.dumps(config))
+    (tmp_path / "pairs.jsonl").write_text('{"prompt": "Which quay?", "completion": " This one."}\n')
+    options = ("--format", "chat", "--tokenizer", tmp_path / "source", "--held-out-fraction", 0)
+    run_cli("prepare", tmp_path / "pairs.jsonl", "--output", tmp_path / "pairs", *options)
+    run = create_run(tmp_path, model=FINE_TUNING, data={"files": ["pairs/train-*.npy"]})
+    exported = transformers.AutoTokenizer.from_pretrained(export_run(run, tmp_path / "model"))
+    ids = exported.encode("Which quay?")
+    assert ids[0] == BOS
+    assert ids == np.load(tmp_path / "pairs/train-000000.npy")[: len(ids)].tolist()

@@ -231,9 +231,11 @@ def export_tokenizer(
         if is_fine_tuned and (is_base or model_type in model_types) and _has_builtin_class(files):
             defaults = get_class_defaults(config.get("tokenizer_class") or model_type, tokenizer)
             config = {key: value for key, value in defaults.items() if key not in declared} | config
+            template_settings = declared | config
             if document.has_text_pairs:  # `prepare` gave them the prefix of tokenizer.json.
                 config["add_bos_token"] = bool(get_prefix_ids(tokenizer))
-            has_new_template = _apply_template_settings(tokenizer, declared | config)
+                template_settings["add_bos_token"] = None  # That prefix need not be bos_token.
+            has_new_template = _apply_template_settings(tokenizer, template_settings)
             config = _convert_to_generic_class(config, content)
             has_dropout = files.read_json(TOKENIZER_FILE_NAME)["model"].get("dropout")
             has_new_rules = document.corpus_tokenizer or has_new_template or has_dropout
