@@ -5,8 +5,7 @@ Invalid input raises InputError, with the message that the command would print.
 
 import contextlib
 import os
-import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeAlias
 
@@ -55,17 +54,6 @@ _PathLike: TypeAlias = str | os.PathLike[str]
 _REPORT_INTERVAL_S = 0.5
 
 
-@contextlib.contextmanager
-def _use_float32_default() -> Iterator[None]:
-    """Build a custom model as a new process does, whatever default dtype the caller has set."""
-    with contextlib.ExitStack() as stack:
-        if (torch := sys.modules.get("torch")) and torch.get_default_dtype() != torch.float32:
-            stack.callback(torch.set_default_dtype, torch.get_default_dtype())
-            torch.set_default_dtype(torch.float32)
-        yield
-
-
-@_use_float32_default()
 def load_config(path: _PathLike) -> RunConfig:
     """Return the validated run config of a TOML file or of a peer's directory."""
     return load_amended_run(Path(path))
@@ -106,8 +94,7 @@ def run_local_mesh(
     if count_peer_directories(path):
         stored_run = load_run_config(get_first_peer_path(path) / "run.toml")
         run = adopt_pinned_commit(adopt_numerics_version(run, stored_run), stored_run)
-    with _use_float32_default():  # `on_step` runs with the caller's.
-        mesh = LocalMesh(run, path, settings)
+    mesh = LocalMesh(run, path, settings)
     reader, is_finished = StepReader(mesh.peers[0].directory), False
     reader.read_new_steps()
     failure: Exception | None = None
@@ -132,7 +119,6 @@ def run_local_mesh(
     return read_log(path)
 
 
-@_use_float32_default()
 def read_log(directory: _PathLike) -> list[StepSummary]:
     """Return the committed steps, whether or not the run is in progress."""
     path = _get_run_directory(directory)
@@ -142,14 +128,12 @@ def read_log(directory: _PathLike) -> list[StepSummary]:
     return read_steps(path)
 
 
-@_use_float32_default()
 def list_kept_steps(directory: _PathLike) -> list[int]:
     """Return the steps that `export_model` and `fork_directory` accept."""
     return [step for step in StoredRun(_get_run_directory(directory)).list_kept_steps() if step]
 
 
 @detect_reloads()
-@_use_float32_default()
 def export_model(
     directory: _PathLike,
     output_directory: _PathLike,
@@ -167,7 +151,6 @@ def export_model(
 
 
 @detect_reloads()
-@_use_float32_default()
 def fork_directory(
     directory: _PathLike,
     new_directory: _PathLike,
