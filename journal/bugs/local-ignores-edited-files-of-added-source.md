@@ -8,4 +8,5 @@
   proposal lost has such a table and must still approve later lists.
 - **Cost:** if both locations have files, the command hashes the table's, as the peer did. Both use one cached scan, so a refused
   `local` leaves that scan and its manifest in a peer's directory.
+  The digest depends on the ids' width, so `local` also refuses a uint32 copy of equal uint16 tokens, which it accepted before.
 - **Test:** `test_other_files_of_an_effective_source_are_refused`.

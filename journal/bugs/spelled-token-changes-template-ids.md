@@ -10,4 +10,6 @@
 - **Limit:** a normalizer that removes noncharacters or private use characters would destroy the alias, so it keeps the former rule.
 - **Cost:** such records get other ids than earlier releases gave them, and are refused if the tokenizer does not match the
   template's token, as other records are. An existing corpus must be prepared again to benefit.
+  `prepare` also refuses to add inputs to a corpus of commit 4aa466f6 with such a record, which it accepted before; they need
+  another `--output`.
 - **Test:** `test_spelled_normalized_token_changes_no_other_id`.

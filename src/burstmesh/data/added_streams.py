@@ -89,7 +89,8 @@ class AddedStreams:
                 return (
                     f"{_get_split(table).key} in the run config hold other tokens than the "
                     f"committed ones ({', '.join(map(remove_url_credentials, committed.files))}), "
-                    "which are in effect. New files need a new name, in a new amendment"
+                    "which are in effect, or store their ids with another width. New files need a "
+                    "new name, in a new amendment"
                 )
         return None
 
