@@ -7,7 +7,8 @@
   was normalized separately.
 - **Fix:** the template's own occurrences of such a token are replaced with an alias of equal length, which has the token's flags and
   which no message can spell. Its id is then replaced with the token's.
-- **Limit:** a normalizer that removes noncharacters or private use characters would destroy the alias, so it keeps the former rule.
+- **Open:** a normalizer that removes noncharacters or private use characters, such as BERT's with `clean_text`, would destroy the
+  alias, so it keeps the former rule. The test's case `clean_text` is expected to fail.
 - **Cost:** such records get other ids than earlier releases gave them, and are refused if the tokenizer does not match the
   template's token, as other records are. An existing corpus must be prepared again to benefit.
   `prepare` also refuses to add inputs to a corpus of commit 4aa466f6 with such a record, which it accepted before; they need

@@ -19,9 +19,17 @@ NORMALIZERS = {
     "prepend": normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")]),
     "strip": normalizers.Strip(),
 }
+NORMALIZERS["clean_text"] = normalizers.Sequence(
+    [normalizers.BertNormalizer(lowercase=False), NORMALIZERS["prepend"]]
+)
+NO_ALIAS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the normalizer removes the alias's characters"
+)
 
 
-@pytest.mark.parametrize("normalizer_name", NORMALIZERS)
+@pytest.mark.parametrize(
+    "normalizer_name", ["prepend", "strip", pytest.param("clean_text", marks=NO_ALIAS)]
+)
 def test_spelled_normalized_token_changes_no_other_id(tmp_path, normalizer_name):
     tokenizer = Tokenizer(models.BPE({s: i for i, s in enumerate(SYMBOLS)}, [], unk_token="<unk>"))
     tokenizer.normalizer = NORMALIZERS[normalizer_name]
