@@ -9,4 +9,6 @@
 - **Cost:** if the first step needs the lagging lab's approval, it waits for that lab's `amend` or `amend --approve`, also in a run without amendments.
 - **Limits:** a backup that has the fork's step still approves its own list, which lacks any amendment of a later step.
 - **Tests:** `test_restored_lab_approves_no_list_for_a_fork_after_its_log`, `test_lab_that_has_only_voted_for_the_step_of_a_fork_approves_its_list`.
-  `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` expected the implicit approval. It now expects none, and still that `amend` saves one.
+  `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` expected the implicit approval. It now expects none, and runs a fork whose first step
+  needs that lab, waits, and commits after its `amend`. `fork_mesh` in `tests/peer/test_random_access.py` runs that command too.
+- **Open:** [`amend --pending` does not explain that wait](pending-counts-unreachable-approver.md).

@@ -10,7 +10,7 @@ from burstmesh.directory.amendments import read_stream_locations
 from burstmesh.directory.approval_files import load_amendment_approval
 from tests.peer.test_approvals import approve_list, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
-from tests.support.meshes import run_peers
+from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import append_text, generate_tokens, list_checksums, run_cli
 
 SOURCE_TABLE = """
@@ -20,17 +20,33 @@ data.sources = [{{name = "default", weight = 1}}, {{name = "code", files = ["{}"
 """
 
 
-def test_lab_whose_log_ends_before_the_step_counts_for_the_first_step(tmp_path):
+def is_waiting_for_approval(peer):
+    expected = "a majority for one list of amendments"
+    return (status := peer.get_status()) and status.step == 3 and expected in status.waiting_for
+
+
+def test_lab_whose_log_ends_before_the_step_counts_for_the_first_step(tmp_path, caplog):
     first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
     with run_peers(peers, until_step=1):
         pass
     with run_peers([first, second], until_step=3):
         pass
-    forks = [fork_peer(first, 3), fork_peer(late, 3, fetches=True)]
-    assert load_amendment_approval(forks[1].directory) is None  # It may have missed a list.
-    # `amend` saves one, also for a run without amendments.
-    run_cli("amend", forks[1].directory)
-    assert load_amendment_approval(forks[1].directory).amendments == ()
+    holder, lagging = fork_peer(first, 3), fork_peer(late, 3, fetches=True)
+    assert load_amendment_approval(lagging.directory) is None  # It may have missed a list.
+    assert "first step may wait" in caplog.text
+    # A first start needs all three members. The third approves no list, and then stops.
+    third = fork_peer(second, 3)
+    run_cli("amend", third.directory, "--withdraw")
+    with run_peers([], until_step=4, other_peers=[holder, lagging]):
+        with run_peers([third], until_step=3):
+            wait_until(lambda: holder.has_step(3) and lagging.has_step(3))
+        wait_until(lambda: all(map(is_waiting_for_approval, (holder, lagging))))
+        assert not holder.has_step(4) and not lagging.has_step(4)
+        # `amend` saves an approval, also for a run without amendments.
+        run_cli("amend", lagging.directory)
+        assert load_amendment_approval(lagging.directory).amendments == ()
+        wait_until(lambda: holder.has_step(4) and lagging.has_step(4))
+    assert list_checksums(lagging.directory) == list_checksums(holder.directory)
 
 
 def test_fork_does_not_take_the_files_of_a_table_that_lost(tmp_path):

@@ -12,7 +12,11 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.members import Member, load_members
-from burstmesh.directory.approval_files import load_all_approvals, load_member_approval
+from burstmesh.directory.approval_files import (
+    load_all_approvals,
+    load_amendment_approval,
+    load_member_approval,
+)
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.members import describe_member, read_membership
 from burstmesh.errors import InputError
@@ -204,6 +208,8 @@ class RunningMesh:
                 peer.directory,
                 *["--fetch"] * (head < step),
             )
+            if not load_amendment_approval(peer.directory):  # It has not voted for `step`.
+                run_cli("amend", peer.directory)
             self.approved_guests[parent.name].clear()
         for token in self.operators.tokens:
             token.is_withdrawn = True

@@ -573,8 +573,8 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     else:
         return amendments, False
     logger.warning(
-        "%s: this lab approves no list of amendments for the fork, whose first step therefore "
-        "waits. Its run.toml has the list of step %d. Compare that with another member's "
+        "%s: this lab approves no list of amendments for the fork, whose first step may "
+        "wait. Its run.toml has the list of step %d. Compare that with another member's "
         "`burstmesh amend --list`, edit it if necessary, and run `burstmesh amend` on the fork. "
         "Until then, a new lab's `init` with that run.toml approves no list either. "
         "Cause: %s",
