@@ -1,16 +1,18 @@
 """`fork` and `init --founders` approve only a list that the run is known to begin with."""
 
+import re
 import shutil
 
 import pytest
 
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
 from tests.peer import test_fork_members
-from tests.peer.test_amended_sources import format_mixture, write_tokens
+from tests.peer.test_amended_sources import RATE, format_mixture, write_tokens
 from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.support.meshes import run_peers
@@ -111,3 +113,41 @@ def test_new_lab_of_a_fork_needs_the_tokens_of_each_added_source(tmp_path):
     initialize_lab(new_members[2], fork.directory)
     new_digest = load_amendment_approval(fork.directory).digest
     assert load_amendment_approval(root / "z").digest == new_digest != expected_digest
+
+
+@pytest.mark.parametrize("change", [None, "no-approval", "other-location"])
+def test_amend_in_a_fork_keeps_the_tokens_of_a_source_committed_after_its_step(tmp_path, change):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    append_text(peer.directory / "peer.toml", "[storage]\nkeep_interval_steps = 1\n")
+    with run_peers([peer], until_step=1):
+        pass
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    approve_list(peer, format_source(source_path))
+    with run_peers([peer], until_step=2):
+        pass
+    if change == "other-location":
+        path = peer.directory / "run.toml"
+        path.write_text(path.read_text().replace("code.npy", "moved.npy"))
+        source_path = source_path.rename(tmp_path / "moved.npy")
+    directory = fork_peer(peer, 1).directory
+    inherited = load_amendment_approval(directory)
+    if change == "no-approval":
+        for path in directory.glob("*approvals.json"):
+            path.unlink()
+    previous, run_path = load_amendment_approval(directory), directory / "run.toml"
+    append_text(run_path, RATE)
+    run_text = run_path.read_text()
+    write_tokens(source_path, 2)
+    assert "`# source-digest: code`" in run_cli("amend", directory, expected_status=2).stderr
+    assert (load_amendment_approval(directory), run_path.read_text()) == (previous, run_text)
+
+    def approve_streams():
+        run_cli("amend", directory)
+        return [s.digest for s in list_added_streams(load_amendment_approval(directory).amendments)]
+
+    expected_digests = [stream.digest for stream in list_added_streams(inherited.amendments)]
+    write_tokens(source_path, 1)
+    assert approve_streams() == expected_digests and run_path.read_text() == run_text
+    write_tokens(source_path, 2)
+    run_path.write_text(re.sub("# source-digest: code .*\n", "", run_text))
+    assert approve_streams() != expected_digests

@@ -211,7 +211,8 @@ def create_peer_directories(
             amendments = corpus.pin_amendments(run.amendments, (), step) if is_founding else ()
             if is_founding and source_digests:
                 check_source_digests(amendments, source_digests)
-                texts["run.toml"] = format_source_comments(amendments) + texts["run.toml"]
+                comments = format_source_comments(amendments, dict(source_digests))
+                texts["run.toml"] = comments + texts["run.toml"]
             certificates = [member.certificate for member in new_members]
             if not founders:
                 initial_comment = format_initial_comment(amendments)

@@ -18,6 +18,7 @@ from burstmesh.config.amendments import (
     find_dropped_streams,
     find_past_change,
     format_amendments,
+    get_stream_locations,
     is_equivalent,
     relocate_streams,
     select_effective,
@@ -485,7 +486,7 @@ def _write_peer_files(
     # Their files may be deleted, and a founder's `init` must approve the list without them.
     dropped = find_dropped_streams(replace(run, amendments=amendments), members.fork_point.step)
     mark = UNCONFIRMED_MARK if is_uncertain else ""
-    run_text = mark + format_source_comments(amendments)
+    run_text = mark + format_source_comments(amendments, get_stream_locations(amendments))
     run_text += format_run_config(replace(run, amendments=()))
     corpus_digest = load_corpus_digest(source / FOUNDERS_FILE_NAME)
     texts = {

@@ -63,7 +63,7 @@ def _approve_run_config(peer_directory: Path) -> None:
     from burstmesh.data.corpus import open_corpus
     from burstmesh.directory import amendments as files
     from burstmesh.directory.approval_files import load_amendment_approval
-    from burstmesh.directory.digest_comments import remove_replaced_digests
+    from burstmesh.directory.digest_comments import check_inherited_tokens, remove_replaced_digests
     from burstmesh.directory.members import read_membership
     from burstmesh.directory.unconfirmed_mark import remove_unconfirmed_mark
 
@@ -79,6 +79,8 @@ def _approve_run_config(peer_directory: Path) -> None:
         lambda: open_corpus(run, peer_directory / "manifest.bin"),
     )
     committed = files.refresh_committed_amendments(peer_directory, committed, approved)
+    known = committed.amendments + (previous.amendments if previous else ())
+    check_inherited_tokens(peer_directory / "run.toml", approved, known)
     _approve_list(peer_directory, committed, approved, member_count)
     remove_unconfirmed_mark(peer_directory / "run.toml")
     remove_replaced_digests(peer_directory / "run.toml", approved)
