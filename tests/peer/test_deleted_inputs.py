@@ -5,6 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.loader import load_run_config
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.approval_files import load_amendment_approval
@@ -74,6 +75,11 @@ def test_founder_of_a_fork_approves_its_list_without_a_dropped_source(tmp_path):
     options = "--founders", fork / "founders.toml", "--peer", "new=127.0.0.1:7001"
     run_cli("init", fork / "run.toml", "--dir", tmp_path / "fork", *options)
     expected_digest = load_amendment_approval(fork).digest
+    assert load_amendment_approval(tmp_path / "fork/new").digest == expected_digest
+    # The new lab's copy has the dropped source's digest too, and only that one.
+    new_run = load_run_config(tmp_path / "fork/new/run.toml")
+    assert [bool(s.digest) for s in list_added_streams(new_run.amendments)] == [True, False]
+    run_cli("amend", tmp_path / "fork/new")
     assert load_amendment_approval(tmp_path / "fork/new").digest == expected_digest
 
 

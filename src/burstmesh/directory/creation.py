@@ -8,7 +8,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from burstmesh.config.amendments import check_list_size, hash_amendments, remove_digests
+from msgspec.structs import replace
+
+from burstmesh.config.amendments import (
+    check_list_size,
+    find_dropped_streams,
+    format_amendments,
+    hash_amendments,
+    remove_digests,
+)
 from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
@@ -174,8 +182,12 @@ def create_peer_directories(
     else:
         check_new_members(members, relays=[relay for p in peers for relay in p.config.relays])
 
+    # The files of a fork's dropped streams may be deleted, so their `digest` keys stay.
+    dropped = find_dropped_streams(run, fork_point.step) if fork_point else set()
+    run_text = format_run_config(replace(run, amendments=()))
+    run_text += format_amendments(run.amendments, dropped)
     texts = {
-        "run.toml": (UNCONFIRMED_MARK if is_list_unconfirmed else "") + format_run_config(run),
+        "run.toml": (UNCONFIRMED_MARK if is_list_unconfirmed else "") + run_text,
         MEMBERS_FILE_NAME: format_members(members, membership_step),
     }
     if not founders:
