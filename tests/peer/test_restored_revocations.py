@@ -17,6 +17,7 @@ from burstmesh.directory.approval_files import load_ledger
 from burstmesh.net import revocation_file
 from burstmesh.net.revocation_file import (
     REVOCATIONS_FILE_NAME,
+    draw_first_generation,
     load_revocations,
     merge_revocations,
     revoke_all_credentials,
@@ -223,8 +224,9 @@ def test_rebuilt_directory_keeps_its_generation_although_init_had_a_fast_clock(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old backup has such a file too")
-def test_generation_that_4aa466f6_draws_after_an_upgrade_stays_valid(tmp_path):
-    revoke_all_credentials(tmp_path)
+@pytest.mark.parametrize("draw_generation", [revoke_all_credentials, draw_first_generation])
+def test_generation_that_4aa466f6_draws_after_an_upgrade_stays_valid(tmp_path, draw_generation):
+    draw_generation(tmp_path)
     copy = merge_revocations(tmp_path, [])
     (tmp_path / REVOCATIONS_FILE_NAME).write_text('{"version": 1, "generation": 7, "expiries": {}}')
     assert load_revocations(tmp_path, copies=[copy]).generation == 7
