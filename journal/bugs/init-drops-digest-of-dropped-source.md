@@ -5,5 +5,6 @@
   before its first start, failed with "no file matches".
 - **Cause:** `fork` writes a `digest` key for each dropped source, but `init` wrote its copy without any.
 - **Fix:** for a fork, `init` keeps the `digest` keys of the sources that no step after the fork's uses.
+  `amend` needs no files of those either, also while the lab's log ends before the fork's step.
 - **Cost:** none.
 - **Test:** `test_founder_of_a_fork_approves_its_list_without_a_dropped_source`.

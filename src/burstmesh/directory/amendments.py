@@ -164,7 +164,8 @@ def prepare_amendments(
         if problem := find_elapsed_warmup(run, amendment):
             logger.warning("%s", problem)
     if list_added_streams(amendments) or any(amendment.model for amendment in amendments):
-        amendments = get_corpus().pin_amendments(amendments, committed.amendments, committed.step)
+        step = max(committed.step, _find_fork_step(path) or 0)  # A fork's log may end earlier.
+        amendments = get_corpus().pin_amendments(amendments, committed.amendments, step)
         _check_past(path, effective, amendments, committed.step)
     return amendments
 
