@@ -113,6 +113,16 @@ def test_founders_have_no_withdrawn_key(deployment, tmp_path, monkeypatch):
     assert all(counts[kind] >= 10 for kind in ("founding", "join", "refused join", "withdrawal"))
 
 
+def try_amend(directory):
+    """Return False if `amend` fails, as it does until the log has the latest change of members."""
+    try:
+        call_command("amend", directory)
+    except InputError as error:
+        print(error)
+        return False
+    return True
+
+
 class RunningMesh:
     """Three running labs. A guest never starts, so at most one is a member."""
 
@@ -208,15 +218,17 @@ class RunningMesh:
                 peer.directory,
                 *["--fetch"] * (head < step),
             )
-            if not load_amendment_approval(peer.directory):  # It has not voted for `step`.
-                run_cli("amend", peer.directory)
             self.approved_guests[parent.name].clear()
         for token in self.operators.tokens:
             token.is_withdrawn = True
         self.credentials = dict.fromkeys(self.credentials, "revoked")
         self.backups = [copy_directory(self.peers[0].directory, self.root / "0")]
+        # `fork` approves no list for a lab that has neither logged nor voted for `step`.
+        unapproved = [p.directory for p in self.peers if not load_amendment_approval(p.directory)]
         for peer in self.peers:
             peer.start()
+        for directory in unapproved:
+            wait_until(lambda directory=directory: try_amend(directory))
 
     def check_credentials(self):
         assert {
