@@ -12,7 +12,11 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.members import Member, load_members
-from burstmesh.directory.approval_files import load_all_approvals, load_member_approval
+from burstmesh.directory.approval_files import (
+    load_all_approvals,
+    load_amendment_approval,
+    load_member_approval,
+)
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.members import describe_member, read_membership
 from burstmesh.errors import InputError
@@ -107,6 +111,16 @@ def test_founders_have_no_withdrawn_key(deployment, tmp_path, monkeypatch):
             assert all(founder in valid_guests for founder in founders[1:]), (seed, index)
         counts += operators.counts + Counter(founding=len(founders) > 1)
     assert all(counts[kind] >= 10 for kind in ("founding", "join", "refused join", "withdrawal"))
+
+
+def try_amend(directory):
+    """Return False if `amend` fails, as it does until the log has the latest change of members."""
+    try:
+        call_command("amend", directory)
+    except InputError as error:
+        print(error)
+        return False
+    return True
 
 
 class RunningMesh:
@@ -209,8 +223,12 @@ class RunningMesh:
             token.is_withdrawn = True
         self.credentials = dict.fromkeys(self.credentials, "revoked")
         self.backups = [copy_directory(self.peers[0].directory, self.root / "0")]
+        # `fork` approves no list for a lab that has neither logged nor voted for `step`.
+        unapproved = [p.directory for p in self.peers if not load_amendment_approval(p.directory)]
         for peer in self.peers:
             peer.start()
+        for directory in unapproved:
+            wait_until(lambda directory=directory: try_amend(directory))
 
     def check_credentials(self):
         assert {
