@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, get_vote_digest_path
 from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
@@ -28,6 +29,18 @@ def directory(tmp_path):
 
 def is_vote_current(directory):
     return OpenedPeer(directory, PeerOptions()).vote_file.is_current
+
+
+@pytest.mark.parametrize("change", ["none", "copy", "deletion"])
+def test_vote_state_tells_a_restore_from_a_reboot(directory, change):
+    if change == "copy":
+        shutil.copytree((directory / "data").rename(directory / "backup"), directory / "data")
+    elif change == "deletion":
+        (directory / "data/data-id").unlink()
+    shutil.rmtree(get_vote_digest_path(directory))
+    opened = OpenedPeer(directory, PeerOptions())
+    is_same_copy = decode_vote_state(opened.vote_file).data_id == opened.digests.read_data_id()
+    assert (opened.vote_file.is_current, is_same_copy) == (False, change == "none")
 
 
 @contextmanager

@@ -21,7 +21,6 @@ from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_recovery_stalls import restore_live_backup
 from tests.simulator.test_retraction import FaultyLab
 from tests.simulator.test_retrained_steps import (
-    approve_amendment,
     check_records,
     commit_amendment,
     stop_after_steps,
@@ -38,9 +37,13 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="an unrecovered peer serves its log")
-def test_lagging_member_copies_no_abandoned_history():
-    simulation, (_, lagging, stale) = restore_abandoned_history(has_lagging_member=True)
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the restored peer serves its log")
+@pytest.mark.parametrize("case", ["volume_snapshot", "member_change"])
+def test_rebooted_lagging_member_copies_no_abandoned_history(case):
+    simulation, (_, lagging, stale) = restore_abandoned_history(case == "member_change", True)
+    lagging.stop(loses_power=True)
+    if case == "volume_snapshot":
+        stale.disk.copy_count = 0  # The inode and ctime of data-id are unchanged.
     lagging.start()
     stale.start()
     simulation.world.run_until(lambda: False, 10)
@@ -210,20 +213,3 @@ def test_lone_member_recomputes_an_old_record_that_is_lost_from_every_file():
     peer.start()
     wait_for_step(simulation, 30, [peer])
     assert not open_store(simulation, peer).log.list_lost_steps()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejection blames the leader")
-def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
-    meshes = [start_simulation(2, step_count=1000) for _ in range(2)]
-    for from_step, (simulation, peers) in enumerate(meshes, 900):
-        approve_amendment(simulation, peers, from_step)
-        wait_for_step(simulation, 6, peers)
-        for peer in peers:
-            peer.stop()
-            peer._checker = Mock()  # It would reject the second history at once.
-    (_, old_peers), (simulation, peers) = meshes
-    peers[-1].disk.replace_contents(old_peers[-1].disk.copy_contents())
-    for peer in peers:
-        peer.start()
-    simulation.world.run_until(lambda: "is faulty" in caplog.text, 20)
-    assert "is faulty" not in caplog.text

@@ -10,7 +10,12 @@ from tests.support.mesh_simulation import start_simulation
 
 
 @pytest.mark.parametrize("is_wiped", [False, True], ids=["restored", "wiped"])
-def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_cut(is_wiped):
+@pytest.mark.parametrize(
+    "is_holder_restored", [False, True], ids=["rebooted_holder", "copied_holder"]
+)
+def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_cut(
+    is_wiped, is_holder_restored
+):
     simulation, peers = start_simulation(3 if is_wiped else 4, step_count=1000)
     holder, *connected, distant = peers
     backups = {peer: peer.disk.copy_contents() for peer in peers[1:]}
@@ -22,6 +27,8 @@ def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_
     for peer in connected if is_wiped else backups:
         simulation.checker.record_disk_damage(peer)
         peer.disk.replace_contents({} if is_wiped else backups[peer])
+    if is_holder_restored:
+        holder.disk.replace_contents(holder.disk.copy_contents())
     steps = [open_store(simulation, peer).log.head.step for peer in peers]
     assert steps[0] > max(steps[1:])
 
@@ -30,6 +37,31 @@ def test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_
         peer.start()
     wait_for_step(simulation, steps[0] + 3, [*connected, distant])
     assert distant.name not in holder.node.neighbors.reachable
+
+
+def test_restored_mesh_recovers_beside_a_cut_link_while_one_member_lacks_a_new_address():
+    simulation, peers = start_simulation(4, step_count=1000)
+    outdated, moved, first, second = peers
+    backup = outdated.disk.copy_contents(), outdated.members_file
+    simulation.change_members("move", moved.name)
+    assert simulation.world.run_until(lambda: simulation.checker.membership_step, 60)
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+    for peer in peers:
+        peer.stop(loses_power=True)
+    for peer in peers:
+        simulation.checker.record_disk_damage(peer)
+        peer.disk.replace_contents(backup[0] if peer is outdated else peer.disk.copy_contents())
+    outdated.members_file = backup[1]
+    simulation.network.cuts["test"] = {(first.name, second.name), (second.name, first.name)}
+    simulation.network.cuts["old_address"] = {
+        (outdated.name, moved.name),
+        (moved.name, outdated.name),
+    }
+    for peer in peers:
+        peer.start()
+    assert simulation.world.run_until(lambda: outdated.node and outdated.node.membership.step, 30)
+    del simulation.network.cuts["old_address"]
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
 
 
 def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):

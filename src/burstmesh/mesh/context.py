@@ -29,6 +29,8 @@ class NodeSettings:
     nonce: int
     """A random number, different in every process."""
     version: str = ""
+    data_id: str = ""
+    """Differs in every copy of the data directory, and outlasts a reboot."""
     snapshot_interval_steps: int = DEFAULT_SNAPSHOT_INTERVAL_STEPS
 
     @property

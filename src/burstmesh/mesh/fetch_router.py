@@ -4,9 +4,11 @@ from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.messages import FetchReply, FetchReport, ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.head_comparison import HEAD_HASH_BYTES, HeadComparison
+from burstmesh.mesh.replication.log_exchange import COPY_TAG
 from burstmesh.mesh.replication.lone_history import check_fetched_records, is_log_in_doubt
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
-from burstmesh.mesh.replication.repair import decode_records
+from burstmesh.mesh.replication.repair import REPAIR_TAG, decode_records
+from burstmesh.mesh.replication.restored_log import RestoredLog
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.runtime import Buffer
 
@@ -16,6 +18,7 @@ class FetchRouter:
         self, context: MeshContext, retention: Retention, manifests: ManifestDownloader
     ) -> None:
         self.head_comparison = HeadComparison(context)
+        self.restored_log = RestoredLog(context)
         self._context = context
         self._retention = retention
         self._manifests = manifests
@@ -35,7 +38,11 @@ class FetchRouter:
     def handle_fetch(self, sender: str, key: ItemKey) -> None:
         context = self._context
         is_in_doubt = is_log_in_doubt(context.membership) and sender != context.settings.name
-        if is_in_doubt or self.head_comparison.is_fetch_refused(sender):
+        is_for_catch_up = key.kind == "records" and key.digest != REPAIR_TAG
+        if is_for_catch_up and sender != context.settings.name and self.restored_log.is_withheld:
+            if key.digest != COPY_TAG:  # LogExchange would not repeat a refused request.
+                context.neighbors.send(sender, FetchReply(key, is_found=False))
+        elif is_in_doubt or self.head_comparison.is_fetch_refused(sender):
             context.neighbors.send(sender, FetchReply(key, is_found=False))
         else:
             self._server.handle_fetch(sender, key)
@@ -57,12 +64,18 @@ class FetchRouter:
 
     def build_report(self) -> FetchReport:
         retention, is_served = self._retention, not is_log_in_doubt(self._context.membership)
+        has_usable_log = is_served and not self.restored_log.list_opponents()
+        is_withheld = self.restored_log.is_withheld
+        is_served &= not is_withheld
         return FetchReport(
             first_gradient_step=retention.first_offered_gradient_step if is_served else MAX_STEP,
             snapshot_steps=retention.offered_snapshot_steps if is_served else (),
             manifest_digests=self._manifests.present_digests,
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
-            logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
+            logged_step=self._context.catch_up.log_exchange.logged_step if has_usable_log else 0,
             head_hash=self._context.replica.head.record_hash[:HEAD_HASH_BYTES],
+            is_restored=self._context.consensus.is_restored,
+            is_withheld=is_withheld,
+            quorum_heads=self.restored_log.build_quorum_heads(),
         )

@@ -321,6 +321,13 @@ class FaultReport(_Report, frozen=True):
     """The next step, if the peer has logged it, and its recomputation differs."""
 
 
+class MemberHead(_Report, frozen=True):
+    """What a restored log is compared with. See `RestoredLog`."""
+
+    step: int
+    record_hash: bytes
+
+
 class FetchReport(_Report, frozen=True):
     first_gradient_step: int = 1
     snapshot_steps: tuple[int, ...] = ()
@@ -334,6 +341,12 @@ class FetchReport(_Report, frozen=True):
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
     head_hash: bytes = b""
     """A prefix of the record hash of the heartbeat's `committed_step`."""
+    is_restored: bool = False
+    """See `Consensus.is_restored`."""
+    is_withheld: bool = False
+    """See `RestoredLog`."""
+    quorum_heads: dict[str, MemberHead] = msgspec.field(default_factory=dict)
+    """Of the peer and its neighbors, if they are a recovery quorum and one `is_restored`."""
 
 
 class ApprovalReport(_Report, frozen=True):

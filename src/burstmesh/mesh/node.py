@@ -10,7 +10,7 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.membership import Membership
-from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
+from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, RecoverReply, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
 from burstmesh.mesh.doubts import DoubtTracker
@@ -98,7 +98,7 @@ class MeshNode:
             self,
         )
         self.consensus = consensus = load_consensus(
-            name, vote_file, store.gradients, restored.head.step, settings.nonce
+            name, vote_file, store.gradients, restored.head.step, settings.nonce, settings.data_id
         )
         self.catch_up: CatchUp = CatchUp(
             runtime,
@@ -157,7 +157,8 @@ class MeshNode:
         return self.consensus.state.is_recovered and not (self.disk.error or self.replica.fault)
 
     def list_unresolved_contradictions(self) -> list[str]:
-        return self._fetches.head_comparison.list_unresolved_contradictions()
+        opponents = self._fetches.restored_log.list_opponents()
+        return opponents or self._fetches.head_comparison.list_unresolved_contradictions()
 
     def start(self) -> None:
         self.driver.start_step()
@@ -183,6 +184,8 @@ class MeshNode:
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
             case Prepare() if self.leadership.withholds_promises:
+                pass
+            case RecoverReply() if self._fetches.restored_log.is_reply_ignored(sender):
                 pass
             case ConsensusMessage() if not self.members.uncertain_step:
                 self._handle_consensus_message(sender, message)

@@ -28,6 +28,9 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
             f"catching up: no reachable member holds step {step} of {node.catch_up.known_step}, "
             "so it must be computed again"
         )
+    holders = {n: h for n, h in node.neighbors.reachable.items() if h.committed_step >= step}
+    if holders and all(heartbeat.fetch.is_withheld for heartbeat in holders.values()):
+        return f"a recovery quorum to confirm the restored log of {', '.join(sorted(holders))}"
     if node.catch_up.known_step > step:
         return f"catching up: at step {replica.head.step} of {node.catch_up.known_step}"
     if (pinned_step := node.membership.pinned_members_step) > node.membership.step:

@@ -189,6 +189,7 @@ class Peer:
             until_step=opened.until_step,
             nonce=secrets.randbits(62),
             version=get_version(),
+            data_id=opened.digests.read_data_id(),
             snapshot_interval_steps=interval_steps or DEFAULT_SNAPSHOT_INTERVAL_STEPS,
         )
         ports = NodePorts(

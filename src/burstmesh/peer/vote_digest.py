@@ -94,6 +94,12 @@ class MemberDigests:
                     (path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
             return None
 
+    def read_data_id(self) -> str:
+        """Return `NodeSettings.data_id`, which is empty if `open_directory` could not create it."""
+        with contextlib.suppress(OSError):
+            return _identify_data(self._data_id_path)
+        return ""
+
     def remove_replaced_digest(self) -> None:
         """Remove this path's digest if `data/` or the ledger has been restored since then."""
         is_copy = not self._has_saved_data_id()

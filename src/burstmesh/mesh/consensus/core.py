@@ -43,7 +43,9 @@ from burstmesh.training.record import StepRecord, hash_record
 class Consensus:
     """One member's roles as voter, leader and learner. Call `advance` first."""
 
-    def __init__(self, name: str, state: VoteState, is_trusted: bool, nonce: int) -> None:
+    def __init__(
+        self, name: str, state: VoteState, is_trusted: bool, nonce: int, data_id: str = ""
+    ) -> None:
         """`nonce` must be far from that of any earlier process of this member."""
         self.name = name
         self.state = state if is_trusted else replace(state, is_recovered=False)
@@ -62,6 +64,7 @@ class Consensus:
         self._saved_state: VoteState | None = None
         self._outbox: list[tuple[str, ConsensusMessage]] = []
         self._nonce = nonce
+        self._data_id = data_id
         self._departures = Departures()
         self._recovery: Recovery | None = None
         self._promises: dict[str, VoteState] = {}
@@ -79,6 +82,11 @@ class Consensus:
     @property
     def is_recovering(self) -> bool:
         return self.is_member and not self.state.is_recovered
+
+    @property
+    def is_restored(self) -> bool:
+        """Whether the data directory is a copy, and this voter has not recovered in it yet."""
+        return self.state.data_id != self._data_id
 
     @property
     def accepted_step(self) -> int:
@@ -407,7 +415,7 @@ class Consensus:
         if state and (
             state.accepted is None or hash_record(state.accepted.record) in self._stored_hashes
         ):
-            self.state, self._recovery = state, None
+            self.state, self._recovery = replace(state, data_id=self._data_id), None
 
     def _is_in_window(self, step: int) -> bool:
         """The following step's messages can overtake this member's commit, so they are kept."""

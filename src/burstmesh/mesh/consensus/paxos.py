@@ -48,6 +48,8 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     chosen_change_hash: bytes = b""
     chosen_change_step: int = 0
     """Of the latest record for which this voter has sent `Chosen`. Step 0 voids the hash."""
+    data_id: str = ""
+    """The `NodeSettings.data_id` with which this voter was last recovered."""
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

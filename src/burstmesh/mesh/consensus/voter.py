@@ -22,16 +22,23 @@ def decode_vote_state(vote_file: VoteFile) -> VoteState:
 
 
 def load_consensus(
-    name: str, vote_file: VoteFile, gradients: GradientFiles, committed_step: int, nonce: int
+    name: str,
+    vote_file: VoteFile,
+    gradients: GradientFiles,
+    committed_step: int,
+    nonce: int,
+    data_id: str,
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
     state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
+    if vote_file.stored_state is None or (is_trusted and state.is_recovered):
+        state = replace(state, data_id=data_id)
     # The gradient of a step up to `committed_step` may have been pruned behind a snapshot.
     if state.accepted and state.accepted.record.step > committed_step:
         record = state.accepted.record
         if gradients.read_gradient(record.step, record.gradient_hashes) is None:
             state, is_trusted = replace(state, accepted=None), False
-    return Consensus(name, state, is_trusted, nonce)
+    return Consensus(name, state, is_trusted, nonce, data_id)
 
 
 class VoteWriter:

@@ -21,13 +21,14 @@ class HeadComparison:
     def __init__(self, context: MeshContext) -> None:
         self._context = context
         self._contradictions: dict[str, bool] = {}
-        """By member. It is computed once for each link, since that may read the log."""
+        """By member. It may read the log, so only a restored peer repeats it on one link."""
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         """Raise InputError if a majority of the members contradicts this peer's log."""
         log, step = self._context.store.log, heartbeat.committed_step
         head, names = log.head, self._context.membership.names
-        if sender in self._contradictions or not 0 < step <= head.step:
+        is_repeated = self._context.consensus.is_restored and not self._contradictions.get(sender)
+        if (sender in self._contradictions and not is_repeated) or not 0 < step <= head.step:
             return
         own_hash = head.record_hash
         if step < head.step:

@@ -48,7 +48,9 @@ class SimulatedDisk:
         self._reader = RetryingReader("disk", sleep=lambda delay_s: None)
         self._name_versions: list[dict[str, _File]] = []
         """The synced names, then the names after each later change."""
-        self.replace_contents(contents or {})
+        self.copy_count = 0
+        """The calls of `replace_contents`. It stands for the inode and ctime of `data-id`."""
+        self._set_contents(contents or {})
 
     def __str__(self) -> str:
         """Messages name the directory, and a trace must not have its memory address."""
@@ -144,6 +146,10 @@ class SimulatedDisk:
         return {name: bytes(file.data) for name, file in self._files.items()}
 
     def replace_contents(self, contents: dict[str, bytes]) -> None:
+        self.copy_count += 1
+        self._set_contents(contents)
+
+    def _set_contents(self, contents: dict[str, bytes]) -> None:
         self._files = {name: _File(bytearray(data), data) for name, data in contents.items()}
         self._name_versions = [dict(self._files)]
 
@@ -158,7 +164,7 @@ class SimulatedDisk:
                         written = written[: generator.randrange(len(written))]
                     _apply_change(data, offset, written)
             contents[name], files[name] = bytes(data), file
-        self.replace_contents(contents)
+        self._set_contents(contents)
         for name, file in files.items():
             self._files[name].bad_ranges = file.bad_ranges
 

@@ -243,6 +243,7 @@ class SimulatedPeer:
             name=self.name,
             nonce=self._world.random.getrandbits(62),
             version=self.version,
+            data_id=str(self.disk.copy_count),
             snapshot_interval_steps=scenario.snapshot_interval_steps,
         )
         ports = NodePorts(
