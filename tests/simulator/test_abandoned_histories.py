@@ -3,9 +3,16 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from burstmesh.config.approvals import get_approver_id
+from burstmesh.config.run import Amendment
 from burstmesh.errors import InputError
+from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.stall import describe_wait
+from burstmesh.storage.log_entries import get_record_hash
+from burstmesh.testbed.simulator.network import SimulatedLink
+from burstmesh.training.record import hash_record
 from tests.simulator.test_disk_repair import open_store
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_retrained_steps import approve_amendment, commit_amendment
@@ -106,3 +113,122 @@ def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
         peer.start()
     simulation.world.run_until(lambda: "is faulty" in caplog.text, 20)
     assert "is faulty" not in caplog.text
+
+
+def restore_history_after_reported_step(is_abandoned):
+    """The leader stops between its vote and its commit, and the other voter restores a backup.
+
+    Return the record that this voter has reported, and the leader's record of that step at the end.
+    """
+    abandoned, old_peers = start_simulation(3, step_count=1000)
+    simulation, peers = start_simulation(3, step_count=1000)
+    world, checker = simulation.world, simulation.checker
+    lagging, follower, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
+    lagging.stop()
+    contents = follower.disk.copy_contents()
+
+    def cut_link_at_vote(message):
+        checker.check_sent_message(follower, message)
+        if isinstance(message, Accepted) and leader.node.consensus.proposal.record.amendments:
+            simulation.network.cuts["test"] = {(follower.name, leader.name)}
+
+    follower.host.on_send = cut_link_at_vote
+    step = commit_amendment(simulation, [follower, leader], 900)
+    wait_for_step(simulation, step, [follower])
+    reported = checker.records[step - 1]
+    if (leader.committed_step, leader.node.consensus.accepted_step) != (step - 1, step):
+        pytest.fail(f"the leader has logged step {step}, or has not voted for it")
+    wait_for_step(abandoned, step + 4, old_peers)
+    for peer in (*peers, *old_peers):
+        peer.stop()
+        peer._checker = Mock()  # It would reject the second history at once.
+    del simulation.network.cuts["test"]
+    if is_abandoned:
+        contents = abandoned.peers[follower.name].disk.copy_contents()
+    follower.disk.replace_contents(contents)
+    lagging.start()
+    follower.start()
+    errors = []
+
+    def handle_exit(error):
+        errors.append(error)
+        follower.stop()
+
+    follower.process.on_error = handle_exit
+    world.run_until(lambda: False, 10)
+    leader.start()
+    wait_for_step(simulation, step + 6, [leader, lagging])
+    assert all("contradicts the log" in str(error) for error in errors)
+    assert is_abandoned or not errors
+    return hash_record(reported), get_record_hash(leader.node.context.store.log.read_record(step))
+
+
+def test_vote_preserves_a_reported_step_beside_a_backup_of_the_same_history():
+    reported_hash, logged_hash = restore_history_after_reported_step(is_abandoned=False)
+    assert logged_hash == reported_hash
+
+
+def test_vote_preserves_a_reported_step_beside_an_abandoned_history():
+    reported_hash, logged_hash = restore_history_after_reported_step(is_abandoned=True)
+    assert logged_hash == reported_hash
+
+
+def test_lagging_member_copies_no_abandoned_history_that_is_shorter_than_the_committed_one():
+    simulation, (stale, lagging, healthy) = restore_abandoned_history(has_lagging_member=True)
+    stale.disk.replace_contents(stale.disk.copy_contents())
+    stale.vote_digest_disk.replace_contents({})
+    healthy.disk.copy_count = 0  # The longer history is the committed one, after a reboot.
+    head = open_store(simulation, healthy).log.head
+    simulation.network.cuts["test"] = {(healthy.name, lagging.name), (lagging.name, healthy.name)}
+    for peer in stale, lagging, healthy:
+        peer.start()
+    simulation.world.run_until(lambda: False, 10)
+    assert stale.node.neighbors.reachable.keys() == {lagging.name, healthy.name}
+    assert lagging.committed_step == 1 < stale.committed_step < head.step
+
+
+def create_lost_vote(monkeypatch):
+    """Return a simulation and its stopped peers. The first has a vote that the others outvoted."""
+    simulation, peers = start_simulation(3, step_count=1000)
+    world, send = simulation.world, SimulatedLink.send
+    approver, other, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
+    amendments = (Amendment(from_step=900, skip_batches=1),)
+    simulation.operators.approve_list([leader, approver], amendments)
+
+    def send_until_proposal(link, *arguments, **options):
+        proposal = leader.node.consensus.proposal
+        if proposal and proposal.record.amendments:
+            simulation.network.cuts["test"] = {(leader.name, p.name) for p in (approver, other)}
+        send(link, *arguments, **options)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(SimulatedLink, "send", send_until_proposal)
+        world.run_until(lambda: "test" in simulation.network.cuts, 30)
+    world.run_until(lambda: False, 0.3)
+    lost_record = leader.node.consensus.state.accepted.record
+    leader.stop()
+    approval = approver.approvals.amendments[get_approver_id(approver.member)]
+    simulation.operators._save_approval(approver, replace(approval, is_withdrawn=True))
+    wait_for_step(simulation, lost_record.step + 2, [approver, other])
+    assert hash_record(simulation.checker.records[lost_record.step - 1]) != hash_record(lost_record)
+    approver.stop()
+    other.stop()
+    del simulation.network.cuts["test"]
+    return simulation, (leader, approver, other)
+
+
+@pytest.mark.parametrize("is_mesh_restored", [False, True], ids=["cut_link", "restored_mesh"])
+def test_lost_vote_does_not_contradict_a_restored_log(monkeypatch, is_mesh_restored):
+    simulation, peers = create_lost_vote(monkeypatch)
+    voter, holder, restored = peers
+    if not is_mesh_restored:
+        simulation.network.cuts["test"] = {(voter.name, holder.name), (holder.name, voter.name)}
+    for peer in peers if is_mesh_restored else [restored]:
+        simulation.checker.record_disk_damage(peer)
+        peer.disk.replace_contents(peer.disk.copy_contents())
+        peer.vote_digest_disk.replace_contents({})
+    for peer in peers:
+        peer.start()
+    assert simulation.world.run_until(lambda: restored.node, 10)
+    assert restored.node.consensus.is_restored
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)

@@ -237,6 +237,12 @@ class LoadReport(_Report, frozen=True):
     """The time in which the busiest thread ran, or waited for a core."""
 
 
+class VoteSummary(_Report, frozen=True, order=True):
+    step: int
+    ballot: Ballot
+    record_hash: bytes
+
+
 class VoteReport(_Report, frozen=True):
     accepted_step: int = 0
     """The uncommitted step that the peer has voted for, if any."""
@@ -246,6 +252,8 @@ class VoteReport(_Report, frozen=True):
     """Set while the peer campaigns or leads."""
     rejected_hash: bytes | None = None
     """The hash of a proposed record that the peer cannot reproduce."""
+    accepted: VoteSummary | None = None
+    """The vote for `accepted_step`, unless it is from a restored disk."""
 
 
 class ElectionReport(_Report, frozen=True):
@@ -326,6 +334,8 @@ class MemberHead(_Report, frozen=True):
 
     step: int
     record_hash: bytes
+    is_restored: bool
+    vote: VoteSummary | None
 
 
 class FetchReport(_Report, frozen=True):

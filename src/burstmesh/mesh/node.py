@@ -41,6 +41,7 @@ from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
 from burstmesh.mesh.replication.replica import Publication, Replica
+from burstmesh.mesh.replication.restored_log import summarize_vote
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
@@ -344,6 +345,7 @@ class MeshNode:
                 promised=consensus.state.promised,
                 ballot=consensus.ballot,
                 rejected_hash=self.decision.rejected_hash,
+                accepted=summarize_vote(consensus),
             ),
             membership=self.members.build_report(),
             pool=self._build_pool_report(),

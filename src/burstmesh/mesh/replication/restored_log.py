@@ -8,14 +8,26 @@ of members, that this peer lacks.
 from collections.abc import Mapping
 from functools import cache
 
+from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.recovery import get_recovery_counts
 from burstmesh.mesh.context import MeshContext
-from burstmesh.mesh.messages import Heartbeat, MemberHead
+from burstmesh.mesh.messages import Heartbeat, MemberHead, VoteSummary
+from burstmesh.mesh.replication.head_comparison import HEAD_HASH_BYTES
 from burstmesh.storage.log_entries import get_record_hash
+from burstmesh.training.record import hash_record
 
 
 def get_member_head(heartbeat: Heartbeat) -> MemberHead:
-    return MemberHead(heartbeat.committed_step, heartbeat.fetch.head_hash)
+    fetch, vote = heartbeat.fetch, heartbeat.vote.accepted
+    return MemberHead(heartbeat.committed_step, fetch.head_hash, fetch.is_restored, vote)
+
+
+def summarize_vote(consensus: Consensus) -> VoteSummary | None:
+    """See `VoteReport.accepted`."""
+    if (accepted := consensus.state.accepted) is None or consensus.is_restored:
+        return None
+    record_hash = hash_record(accepted.record)[:HEAD_HASH_BYTES]
+    return VoteSummary(accepted.record.step, accepted.ballot, record_hash)
 
 
 class RestoredLog:
@@ -64,7 +76,8 @@ class RestoredLog:
             and len(absent_names.union(reachable)) < any_count
         ):
             return {}
-        own_head = MemberHead(head.step, head.record_hash)
+        vote = summarize_vote(consensus)
+        own_head = MemberHead(head.step, head.record_hash, consensus.is_restored, vote)
         return {consensus.name: own_head} | {n: get_member_head(h) for n, h in reachable.items()}
 
     def _is_member_change_needed(self) -> bool:
@@ -79,7 +92,13 @@ class RestoredLog:
         return [heads for heads in (self.build_quorum_heads(), *relayed) if heads]
 
     def _find_opponents(self, heads: Mapping[str, MemberHead]) -> list[str]:
-        return [name for name, h in heads.items() if self._is_different(h.step, h.record_hash)]
+        """A vote that has lost also differs, so the highest vote for an unlogged step decides."""
+        names = [name for name, h in heads.items() if self._is_different(h.step, h.record_hash)]
+        logged_step = max((h.step for h in heads.values() if not h.is_restored), default=0)
+        votes = {name: h.vote for name, h in heads.items() if h.vote and h.vote.step > logged_step}
+        voters = [name for name, v in votes.items() if self._is_different(v.step, v.record_hash)]
+        is_contradicted = voters and max(votes, key=votes.__getitem__) in voters
+        return names + voters if is_contradicted else names
 
     def _is_different(self, step: int, hash_prefix: bytes) -> bool:
         record = self._read_record(step) if 0 < step <= self._log.head.step else None
