@@ -5,10 +5,9 @@
 - **Cause:** one opponent is no majority of two, and a contradiction without a majority had no effect on the status.
 - **Fix:** a peer that a member contradicts, and that reaches no majority without such members, is stalled and not current. `status` names them.
 - **Cost:** up to three passes over the members for each status, each of [2 µs](../cost-of-correctness-fixes.md#single-operations) with 16 members.
-- **Limit:** only the status has changed. Neither peer exits, and the restored one still recovers from the other. Of two histories of different length,
+- **Limit:** only the status has changed. Neither peer exits. Of two histories of different length,
   only the peer with the longer one sees the contradiction.
-- **Open:** if both have equal weights, a rejected proposal still makes the log call the leader's machine faulty.
-- **Failed attempt:** in 89157b98 the restored peer did not recover from a contradicting member, so it got no proposal to reject, and the test below passed.
-  That was part of [a change that was undone](lagging-member-copies-abandoned-history.md) for two regressions. It was not tried on its own.
+- **Second symptom:** if both had equal weights, a rejected proposal made the log call the leader's machine faulty. A restored peer now
+  [does not recover from a contradicting member](lagging-member-copies-abandoned-history.md), so it gets no proposal. A restored volume snapshot still can.
 - **Test:** `test_two_peers_that_contradict_each_other_report_a_stall`.
-  `test_contradicting_histories_with_equal_weights_blame_no_machine` is expected to fail.
+  `test_contradicting_histories_with_equal_weights_blame_no_machine` has the second symptom.

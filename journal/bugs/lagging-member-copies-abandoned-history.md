@@ -1,11 +1,31 @@
-# A lagging member copies an abandoned history (open)
+# A lagging member copied an abandoned history (two forms open)
 
 - **Found by** an independent tester (a model).
 - **Symptom:** a mesh of three returned to its backups, and two members committed other steps. One of them then restored a backup of the abandoned history.
   The third copied that history from it, and the peer with the committed steps exited with status 2.
-  [A silent form](abandoned-history-replaces-voted-step.md) replaces a reported step.
-- **Cause:** the lagging member's head is in the common prefix, so it contradicts neither. A catch-up takes any member's records as committed.
-- **Test:** `test_lagging_member_copies_no_abandoned_history` is expected to fail.
+  [A silent form](abandoned-history-replaces-voted-step.md) replaced a reported step.
+- **Cause:** the lagging member's head is in the common prefix, so it contradicts neither. A catch-up took any member's records as committed.
+- **Fix:** `RestoredLog` withholds a restored log until a recovery quorum contradicts none of it, and a contradicting member's recovery reply does not count.
+  It differs from the failed attempts in two ways:
+  - The requester's quorum suffices. Each neighbor that reaches one relays its heads, so a cut link of the holder stalls nothing.
+  - A reboot withholds nothing. The vote state holds the inode and ctime of `data-id` at the last recovery, which no copy of the files keeps.
+- **Tests:** `test_lagging_member_copies_no_abandoned_history`, `test_restored_log_stays_withheld_until_the_majority_ends_its_peer` and `test_vote_state_tells_a_restore_from_a_reboot`.
+  On real processes, the lagging member copied the history before the fix. With it, that member waited, the stale peer exited, and the other two trained on.
+- **Cost:** 150 simulated meshes of 2 to 5 members were restored at random, many with a change of members or a cut link. The same 125 resumed within 25 s with and without the fix, a median of 0 s and at most 6.5 s later.
+  Heartbeats and the vote state have new optional fields. While a neighbor is restored, a heartbeat also has one head for each reachable member.
+  A vote state of an earlier release counts as restored if it needs recovery.
+
+## Open forms
+
+`test_rebooted_lagging_member_copies_no_abandoned_history` is expected to fail in both of its cases:
+
+| Case | Why it stays open |
+|---|---|
+| A volume snapshot is restored | It keeps the inode and ctime, so it looks like a reboot. Withholding after every reboot [hid the committed history](withheld-logs-hide-contradiction.md). Deleting `data/data-id` marks the restore |
+| A neighbor has not recovered, and lacks a change of members that the restored log has | The log is served unless a reachable member contradicts it. Without that exception, 2 of 103 simulated restores stalled beside a cut link, since the quorum's links needed that change. `test_restored_mesh_recovers_beside_a_cut_link_while_one_member_lacks_a_new_address` shows it. Relaying heads over several hops is untried |
+
+By reading, and without a test: a restored log is also served if it arrives while the others are deciding their first step after the common prefix, before any has reported its vote.
+A peer without a usable directory in `/dev/shm` creates no `data-id`, and so recognizes no restore.
 
 ## Failed attempts
 
@@ -28,7 +48,7 @@ a lagging member that lacks a change of members, and the silent form.
 ## The 400 simulated restores
 
 Each mesh began with 2 to 5 members, most had changes of members, and all members were restored from random backups or wiped, and started within 3 s.
-With and without the withholding, every mesh had the same outcome: 303 resumed, 92 stalled wholly or partly within 40 s, and 5 found a split history.
+With and without the withholding of 77aaddd2, every mesh had the same outcome: 303 resumed, 92 stalled wholly or partly within 40 s, and 5 found a split history.
 With it, they resumed a median of 0 s and at most 5 s later. The tester repeated the sweep at 50489c63, and classified the 97 by their statuses and backups:
 
 | Count | Case | Verdict |
@@ -40,12 +60,3 @@ With it, they resumed a median of 0 s and at most 5 s later. The tester repeated
 | 5 | A split history | In the two examined, all old members returned to before a join and decided that step again, while the joiner had a later backup. That exceeds the tolerated bad disks |
 
 The attempt's simulator tests detected 5 of the tester's 9 mutations of it. Other test files were not run against them.
-
-## Untried designs
-
-These are the tester's, and none was built:
-
-- The requester decides. It takes a holder's records once its own recovery quorum contradicts none of them, and relays the others' heads to the holder for that comparison.
-- Every peer with an unconfirmed log names a contradiction in `status`, and the docs say how the labs choose the history to keep.
-- Heartbeats report the accepted record's ballot and hash. A member whose vote differs from an unconfirmed log does not confirm it, and the ready majority decides that step.
-  A vote that lost also differs, so a difference alone must end no peer.

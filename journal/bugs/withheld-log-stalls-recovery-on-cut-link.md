@@ -5,5 +5,5 @@
   and no status named a cause. It occurred with four restored members, and with three of which one had lost `data/`.
 - **Cause:** that member served no step until its own links reached a recovery quorum. The others could not use its recovery reply before they held its steps.
 - **Fix:** bace7c00 undid the withholding.
-- **Cost:** [a lagging member can copy an abandoned history](lagging-member-copies-abandoned-history.md) again.
+- **Cost:** a lagging member could copy an abandoned history again, until [a withholding that accepts the requester's quorum](lagging-member-copies-abandoned-history.md).
 - **Test:** `test_majority_recovers_while_one_link_of_the_member_with_the_longest_log_is_cut`, whose two cases fail at 50489c63. Both cases also resume on real processes.

@@ -6,5 +6,5 @@
 - **Cause:** both longer logs were withheld, so the lagging member took neither, and no majority contradicted the abandoned one. Each holder counted that member as its supporter.
 - **Fix:** bace7c00 undid the withholding. On real processes, the lagging member now catches up, and the stale peer exits with status 2.
   The rebooted peer's recovery then waits for that member.
-- **Cost:** that holds only if the healthy peer starts first. Otherwise [the lagging member can copy the abandoned history](lagging-member-copies-abandoned-history.md).
+- **Cost:** that held only if the healthy peer started first, until [a withholding of restored logs only](lagging-member-copies-abandoned-history.md).
 - **Test:** `test_lagging_member_follows_a_rebooted_member_that_starts_before_the_stale_one`, which fails at 50489c63.
