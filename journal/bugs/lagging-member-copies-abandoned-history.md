@@ -60,3 +60,8 @@ With it, they resumed a median of 0 s and at most 5 s later. The tester repeated
 | 5 | A split history | In the two examined, all old members returned to before a join and decided that step again, while the joiner had a later backup. That exceeds the tolerated bad disks |
 
 The attempt's simulator tests detected 5 of the tester's 9 mutations of it. Other test files were not run against them.
+
+## A regression of the fix
+
+A former lone member that had trained apart waited without end beside one restored member, since it learns of its contradiction only from a fetched record.
+`test_founder_whose_own_steps_end_before_the_change_exits_with_instructions` showed it. A requester whose list has one member is now served. Only runs that an earlier release grew have one.

@@ -39,6 +39,9 @@ class FetchRouter:
         context = self._context
         is_in_doubt = is_log_in_doubt(context.membership) and sender != context.settings.name
         is_for_catch_up = key.kind == "records" and key.digest != REPAIR_TAG
+        heartbeat = context.neighbors.received.get(sender)
+        # A former lone member that has trained apart learns that only from a fetched record.
+        is_for_catch_up &= not (heartbeat and heartbeat.membership.is_lone)
         if is_for_catch_up and sender != context.settings.name and self.restored_log.is_withheld:
             if key.digest != COPY_TAG:  # LogExchange would not repeat a refused request.
                 context.neighbors.send(sender, FetchReply(key, is_found=False))
