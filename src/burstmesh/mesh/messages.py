@@ -237,6 +237,12 @@ class LoadReport(_Report, frozen=True):
     """The time in which the busiest thread ran, or waited for a core."""
 
 
+class VoteSummary(_Report, frozen=True, order=True):
+    step: int
+    ballot: Ballot
+    record_hash: bytes
+
+
 class VoteReport(_Report, frozen=True):
     accepted_step: int = 0
     """The uncommitted step that the peer has voted for, if any."""
@@ -246,6 +252,8 @@ class VoteReport(_Report, frozen=True):
     """Set while the peer campaigns or leads."""
     rejected_hash: bytes | None = None
     """The hash of a proposed record that the peer cannot reproduce."""
+    accepted: VoteSummary | None = None
+    """The vote for `accepted_step`, unless it is from a restored disk."""
 
 
 class ElectionReport(_Report, frozen=True):
@@ -321,6 +329,15 @@ class FaultReport(_Report, frozen=True):
     """The next step, if the peer has logged it, and its recomputation differs."""
 
 
+class MemberHead(_Report, frozen=True):
+    """What a restored log is compared with. See `RestoredLog`."""
+
+    step: int
+    record_hash: bytes
+    is_restored: bool
+    vote: VoteSummary | None
+
+
 class FetchReport(_Report, frozen=True):
     first_gradient_step: int = 1
     snapshot_steps: tuple[int, ...] = ()
@@ -334,6 +351,12 @@ class FetchReport(_Report, frozen=True):
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
     head_hash: bytes = b""
     """A prefix of the record hash of the heartbeat's `committed_step`."""
+    is_restored: bool = False
+    """See `Consensus.is_restored`."""
+    is_withheld: bool = False
+    """See `RestoredLog`."""
+    quorum_heads: dict[str, MemberHead] = msgspec.field(default_factory=dict)
+    """Of the peer and its neighbors, if they are a recovery quorum and one `is_restored`."""
 
 
 class ApprovalReport(_Report, frozen=True):
