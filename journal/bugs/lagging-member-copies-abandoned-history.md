@@ -1,4 +1,4 @@
-# A lagging member copied an abandoned history (two forms open)
+# A lagging member copied an abandoned history (five forms open)
 
 - **Found by** an independent tester (a model).
 - **Symptom:** a mesh of three returned to its backups, and two members committed other steps. One of them then restored a backup of the abandoned history.
@@ -13,16 +13,19 @@
   On real processes, the lagging member copied the history before the fix. With it, that member waited, the stale peer exited, and the other two trained on.
 - **Cost:** 150 simulated meshes of 2 to 5 members were restored at random, many with a change of members or a cut link. The same 125 resumed within 25 s with and without the fix, a median of 0 s and at most 6.5 s later.
   Heartbeats and the vote state have new optional fields. While a neighbor is restored, a heartbeat also has one head for each reachable member.
-  A vote state of an earlier release counts as restored if it needs recovery.
+  [Two restored logs that contradict each other](restored-logs-withhold-each-other.md) stall the mesh until one is moved away.
 
 ## Open forms
 
-`test_rebooted_lagging_member_copies_no_abandoned_history` is expected to fail in both of its cases:
+`test_rebooted_lagging_member_copies_no_abandoned_history` is expected to fail in the first three cases. An independent tester (a model) showed the last two on real processes.
 
 | Case | Why it stays open |
 |---|---|
 | A volume snapshot is restored | It keeps the inode and ctime, so it looks like a reboot. Withholding after every reboot [hid the committed history](withheld-logs-hide-contradiction.md). Deleting `data/data-id` marks the restore |
 | A neighbor has not recovered, and lacks a change of members that the restored log has | The log is served unless a reachable member contradicts it. Without that exception, 2 of 103 simulated restores stalled beside a cut link, since the quorum's links needed that change. `test_restored_mesh_recovers_beside_a_cut_link_while_one_member_lacks_a_new_address` shows it. Relaying heads over several hops is untried |
+| An earlier release wrote the backup | Its vote state has no `data_id`, so it looks like a first start after an upgrade and a reboot |
+| `mv` puts a directory back, or `rsync` overwrites one (`test_vote_state_reveals_a_restore_that_keeps_the_data_id`) | Both keep the inode and ctime. Before a reboot the outdated vote digest could reveal them, but by reading, that would extend the stall of two restored logs to these restores, and to each start whose digest is void for another reason |
+| The abandoned history removed a member (`test_lagging_member_copies_no_abandoned_history_that_removed_a_member`) | The holder counts its quorum among its own members. An attempt used only relayed quorums while a neighbor lacks the holder's change of members. It stalled 3 of 3 simulated meshes with one history, in which a recovered member lacked a change, the others were moved, and one link was cut |
 
 By reading, and without a test: a restored log is also served if it arrives while the others are deciding their first step after the common prefix, before any has reported its vote.
 A peer without a usable directory in `/dev/shm` creates no `data-id`, and so recognizes no restore.

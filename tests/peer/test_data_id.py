@@ -12,7 +12,7 @@ import pytest
 from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MEMBER_ID_LINK_NAME, get_vote_digest_path
-from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
+from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME, VOTE_FILE_NAMES
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_directory_copies import wait_for_file_clock
 from tests.support.meshes import run_peers
@@ -41,6 +41,28 @@ def test_vote_state_tells_a_restore_from_a_reboot(directory, change):
     opened = OpenedPeer(directory, PeerOptions())
     is_same_copy = decode_vote_state(opened.vote_file).data_id == opened.digests.read_data_id()
     assert (opened.vote_file.is_current, is_same_copy) == (False, change == "none")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data-id keeps its inode and ctime")
+@pytest.mark.parametrize("change", ["rename", "overwrite"])
+def test_vote_state_reveals_a_restore_that_keeps_the_data_id(directory, change):
+    data, backup = directory / "data", directory / "backup"
+    if change == "rename":
+        shutil.copytree(data.rename(backup), data)
+    else:
+        shutil.copytree(data, backup)
+    vote_file = OpenedPeer(directory, PeerOptions()).vote_file
+    vote_file.write(vote_file.stored_state)
+    if change == "rename":
+        shutil.rmtree(data)
+        backup.rename(data)
+    else:
+        for name in VOTE_FILE_NAMES:
+            shutil.copyfile(backup / name, data / name)
+    opened = OpenedPeer(directory, PeerOptions())
+    if opened.vote_file.is_current:
+        pytest.fail("the restored vote is current")
+    assert decode_vote_state(opened.vote_file).data_id != opened.digests.read_data_id()
 
 
 @contextmanager

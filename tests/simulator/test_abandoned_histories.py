@@ -1,7 +1,9 @@
 """One member restores a backup of a history that the mesh has abandoned."""
 
+from functools import partial
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -9,8 +11,10 @@ from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import Accepted
+from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.storage.log_entries import get_record_hash
+from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.training.record import hash_record
 from tests.simulator.test_disk_repair import open_store
@@ -19,7 +23,7 @@ from tests.simulator.test_retrained_steps import approve_amendment, commit_amend
 from tests.support.mesh_simulation import start_simulation
 
 
-def restore_abandoned_history(has_member_change=False, has_lagging_member=False):
+def restore_abandoned_history(has_member_change=False, has_lagging_member=False, is_removal=False):
     """Return a simulation and its three stopped peers, of which the last has a longer history."""
     abandoned, old_peers = start_simulation(3, step_count=1000)
     simulation, peers = start_simulation(3, step_count=1000)
@@ -29,9 +33,11 @@ def restore_abandoned_history(has_member_change=False, has_lagging_member=False)
     wait_for_step(simulation, commit_amendment(simulation, running, 3) + 3, running)
     wait_for_step(abandoned, len(simulation.checker.records) + 2, old_peers)
     if has_member_change:
-        abandoned.change_members("move", old_peers[-1].name)
+        kind, peer = ("remove", old_peers[0]) if is_removal else ("move", old_peers[-1])
+        abandoned.change_members(kind, peer.name)
         assert abandoned.world.run_until(lambda: abandoned.checker.membership_step, 60)
-    wait_for_step(abandoned, len(abandoned.checker.records) + 3, old_peers)
+    remaining = old_peers[1:] if is_removal else old_peers
+    wait_for_step(abandoned, len(abandoned.checker.records) + 3, remaining)
     for peer in (*peers, *old_peers):
         peer.stop()
         peer._checker = Mock()  # It would reject the second history at once.
@@ -115,7 +121,7 @@ def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
     assert "is faulty" not in caplog.text
 
 
-def restore_history_after_reported_step(is_abandoned):
+def restore_history_after_reported_step(is_abandoned, has_leader_rebooted=False):
     """The leader stops between its vote and its commit, and the other voter restores a backup.
 
     Return the record that this voter has reported, and the leader's record of that step at the end.
@@ -146,6 +152,8 @@ def restore_history_after_reported_step(is_abandoned):
     if is_abandoned:
         contents = abandoned.peers[follower.name].disk.copy_contents()
     follower.disk.replace_contents(contents)
+    if has_leader_rebooted:
+        leader.stop(loses_power=True)
     lagging.start()
     follower.start()
     errors = []
@@ -187,8 +195,11 @@ def test_lagging_member_copies_no_abandoned_history_that_is_shorter_than_the_com
     assert lagging.committed_step == 1 < stale.committed_step < head.step
 
 
-def create_lost_vote(monkeypatch):
-    """Return a simulation and its stopped peers. The first has a vote that the others outvoted."""
+def create_lost_vote(monkeypatch, is_logged_once=False):
+    """Return a simulation and its stopped peers. The first has a vote that the others outvoted.
+
+    With `is_logged_once`, the second has logged that step, and the third has only voted for it.
+    """
     simulation, peers = start_simulation(3, step_count=1000)
     world, send = simulation.world, SimulatedLink.send
     approver, other, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
@@ -209,7 +220,23 @@ def create_lost_vote(monkeypatch):
     leader.stop()
     approval = approver.approvals.amendments[get_approver_id(approver.member)]
     simulation.operators._save_approval(approver, replace(approval, is_withdrawn=True))
-    wait_for_step(simulation, lost_record.step + 2, [approver, other])
+
+    def cut_link_at_vote(sender, recipient, message):
+        simulation.checker.check_sent_message(sender, message)
+        if isinstance(message, Accepted) and not sender.node.consensus.is_leader:
+            simulation.network.cuts["test"] = {(sender.name, recipient.name)}
+
+    if is_logged_once:
+        approver.host.on_send = partial(cut_link_at_vote, approver, other)
+        other.host.on_send = partial(cut_link_at_vote, other, approver)
+        step = lost_record.step
+        assert world.run_until(lambda: step in (approver.committed_step, other.committed_step), 30)
+        other, approver = sorted([approver, other], key=lambda peer: peer.committed_step)
+        assert (other.committed_step, other.node.consensus.accepted_step) == (step - 1, step)
+        for peer in approver, other:
+            peer.host.on_send = partial(simulation.checker.check_sent_message, peer)
+    else:
+        wait_for_step(simulation, lost_record.step + 2, [approver, other])
     assert hash_record(simulation.checker.records[lost_record.step - 1]) != hash_record(lost_record)
     approver.stop()
     other.stop()
@@ -232,3 +259,46 @@ def test_lost_vote_does_not_contradict_a_restored_log(monkeypatch, is_mesh_resto
     assert simulation.world.run_until(lambda: restored.node, 10)
     assert restored.node.consensus.is_restored
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+
+
+def remove_data_id_from_votes(peer):
+    """Rewrite the vote state as an earlier release wrote it, and remove its digest."""
+    vote_file = VoteFile(peer.disk, None)
+    vote_file.write(
+        msgspec.msgpack.encode(msgspec.structs.astuple(decode_vote_state(vote_file))[:-1])
+    )
+    peer.vote_digest_disk.replace_contents({})
+
+
+@pytest.mark.parametrize("is_logged_once", [False, True], ids=["logged_twice", "logged_once"])
+@pytest.mark.parametrize("case", ["move", "reboot", "wipe", "upgrade"])
+def test_lost_vote_stalls_no_majority_that_needs_recovery(monkeypatch, case, is_logged_once):
+    simulation, peers = create_lost_vote(monkeypatch, is_logged_once)
+    _, holder, other = peers
+    for peer in holder, other:
+        simulation.checker.record_disk_damage(peer)
+        peer.vote_digest_disk.replace_contents({})
+        if case == "upgrade":
+            remove_data_id_from_votes(peer)
+        elif case == "move" or peer is holder:
+            peer.disk.replace_contents(peer.disk.copy_contents())
+        elif case == "wipe":
+            peer.disk.replace_contents({})
+    for peer in peers:
+        peer.start()
+    assert simulation.world.run_until(lambda: holder.node, 10)
+    assert holder.node.consensus.is_recovering
+    assert holder.node.consensus.is_restored == (case != "upgrade")
+    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+
+
+def test_lost_vote_is_not_reported_as_a_contradiction_while_a_member_is_down(monkeypatch):
+    simulation, (voter, holder, _) = create_lost_vote(monkeypatch)
+    holder.disk.replace_contents(holder.disk.copy_contents())
+    holder.vote_digest_disk.replace_contents({})
+    voter.start()
+    holder.start()
+    simulation.world.run_until(lambda: False, 5)
+    assert holder.node.consensus.is_restored
+    assert voter.name in holder.node.neighbors.reachable
+    assert holder.node.list_unresolved_contradictions() == []

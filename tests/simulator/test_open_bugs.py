@@ -9,7 +9,11 @@ from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from tests.simulator.test_abandoned_histories import restore_abandoned_history
+from tests.simulator.test_abandoned_histories import (
+    remove_data_id_from_votes,
+    restore_abandoned_history,
+    restore_history_after_reported_step,
+)
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
@@ -32,17 +36,35 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the restored peer serves its log")
-@pytest.mark.parametrize("case", ["volume_snapshot", "member_change"])
+@pytest.mark.parametrize("case", ["volume_snapshot", "member_change", "earlier_release"])
 def test_rebooted_lagging_member_copies_no_abandoned_history(case):
     simulation, (_, lagging, stale) = restore_abandoned_history(case == "member_change", True)
     lagging.stop(loses_power=True)
     if case == "volume_snapshot":
         stale.disk.copy_count = 0  # The inode and ctime of data-id are unchanged.
+    elif case == "earlier_release":
+        remove_data_id_from_votes(stale)
     lagging.start()
     stale.start()
     simulation.world.run_until(lambda: False, 10)
     for entry in open_store(simulation, lagging).log.scan_current_entries():
         simulation.checker._check_record(lagging, entry.record)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the quorum lacks the removed member")
+def test_lagging_member_copies_no_abandoned_history_that_removed_a_member():
+    simulation, (_, lagging, stale) = restore_abandoned_history(True, True, is_removal=True)
+    lagging.start()
+    stale.start()
+    simulation.world.run_until(lambda: False, 10)
+    for entry in open_store(simulation, lagging).log.scan_current_entries():
+        simulation.checker._check_record(lagging, entry.record)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ready members' votes count")
+def test_rebooted_voter_preserves_a_reported_step_beside_an_abandoned_history():
+    reported_hash, logged_hash = restore_history_after_reported_step(True, has_leader_rebooted=True)
+    assert logged_hash == reported_hash
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="no leader plans the step")

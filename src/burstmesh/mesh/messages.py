@@ -253,7 +253,7 @@ class VoteReport(_Report, frozen=True):
     rejected_hash: bytes | None = None
     """The hash of a proposed record that the peer cannot reproduce."""
     accepted: VoteSummary | None = None
-    """The vote for `accepted_step`, unless it is from a restored disk."""
+    """The vote for `accepted_step`."""
 
 
 class ElectionReport(_Report, frozen=True):
@@ -334,7 +334,7 @@ class MemberHead(_Report, frozen=True):
 
     step: int
     record_hash: bytes
-    is_restored: bool
+    is_ready: bool
     vote: VoteSummary | None
 
 

@@ -31,7 +31,8 @@ def load_consensus(
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
     state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
-    if vote_file.stored_state is None or (is_trusted and state.is_recovered):
+    # An empty disk and the vote state of an earlier release have no `data_id` to compare.
+    if not state.data_id or (is_trusted and state.is_recovered):
         state = replace(state, data_id=data_id)
     # The gradient of a step up to `committed_step` may have been pruned behind a snapshot.
     if state.accepted and state.accepted.record.step > committed_step:

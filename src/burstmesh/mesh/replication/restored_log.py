@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from functools import cache
 
 from burstmesh.mesh.consensus.core import Consensus
+from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.consensus.recovery import get_recovery_counts
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import Heartbeat, MemberHead, VoteSummary
@@ -19,12 +20,12 @@ from burstmesh.training.record import hash_record
 
 def get_member_head(heartbeat: Heartbeat) -> MemberHead:
     fetch, vote = heartbeat.fetch, heartbeat.vote.accepted
-    return MemberHead(heartbeat.committed_step, fetch.head_hash, fetch.is_restored, vote)
+    return MemberHead(heartbeat.committed_step, fetch.head_hash, heartbeat.is_ready, vote)
 
 
 def summarize_vote(consensus: Consensus) -> VoteSummary | None:
     """See `VoteReport.accepted`."""
-    if (accepted := consensus.state.accepted) is None or consensus.is_restored:
+    if (accepted := consensus.state.accepted) is None:
         return None
     record_hash = hash_record(accepted.record)[:HEAD_HASH_BYTES]
     return VoteSummary(accepted.record.step, accepted.ballot, record_hash)
@@ -77,7 +78,7 @@ class RestoredLog:
         ):
             return {}
         vote = summarize_vote(consensus)
-        own_head = MemberHead(head.step, head.record_hash, consensus.is_restored, vote)
+        own_head = MemberHead(head.step, head.record_hash, consensus.state.is_recovered, vote)
         return {consensus.name: own_head} | {n: get_member_head(h) for n, h in reachable.items()}
 
     def _is_member_change_needed(self) -> bool:
@@ -92,10 +93,14 @@ class RestoredLog:
         return [heads for heads in (self.build_quorum_heads(), *relayed) if heads]
 
     def _find_opponents(self, heads: Mapping[str, MemberHead]) -> list[str]:
-        """A vote that has lost also differs, so the highest vote for an unlogged step decides."""
+        """A lost vote also differs, but is never the highest one of a recovered majority."""
         names = [name for name, h in heads.items() if self._is_different(h.step, h.record_hash)]
-        logged_step = max((h.step for h in heads.values() if not h.is_restored), default=0)
-        votes = {name: h.vote for name, h in heads.items() if h.vote and h.vote.step > logged_step}
+        member_names = self._context.membership.names
+        ready = {name: h for name, h in heads.items() if h.is_ready and name in member_names}
+        if len(ready) < get_majority(len(member_names)):
+            return names
+        logged_step = max(h.step for h in ready.values())
+        votes = {name: h.vote for name, h in ready.items() if h.vote and h.vote.step > logged_step}
         voters = [name for name, v in votes.items() if self._is_different(v.step, v.record_hash)]
         is_contradicted = voters and max(votes, key=votes.__getitem__) in voters
         return names + voters if is_contradicted else names
