@@ -302,3 +302,15 @@ def test_lost_vote_is_not_reported_as_a_contradiction_while_a_member_is_down(mon
     assert holder.node.consensus.is_restored
     assert voter.name in holder.node.neighbors.reachable
     assert holder.node.list_unresolved_contradictions() == []
+
+
+def test_both_of_two_restored_histories_report_their_contradiction():
+    simulation, (shorter, lagging, longer) = restore_abandoned_history(has_lagging_member=True)
+    shorter.disk.replace_contents(shorter.disk.copy_contents())
+    shorter.vote_digest_disk.replace_contents({})
+    for peer in shorter, lagging, longer:
+        peer.start()
+    simulation.world.run_until(lambda: False, 10)
+    assert lagging.committed_step == 1
+    assert longer.node.list_unresolved_contradictions() == [shorter.name]
+    assert shorter.node.list_unresolved_contradictions() == [longer.name]

@@ -67,7 +67,8 @@ class FetchRouter:
 
     def build_report(self) -> FetchReport:
         retention, is_served = self._retention, not is_log_in_doubt(self._context.membership)
-        has_usable_log = is_served and not self.restored_log.list_opponents()
+        opponents = tuple(self.restored_log.list_opponents())
+        has_usable_log = is_served and not opponents
         is_withheld = self.restored_log.is_withheld
         is_served &= not is_withheld
         return FetchReport(
@@ -80,5 +81,6 @@ class FetchRouter:
             head_hash=self._context.replica.head.record_hash[:HEAD_HASH_BYTES],
             is_restored=self._context.consensus.is_restored,
             is_withheld=is_withheld,
+            opponents=opponents,
             quorum_heads=self.restored_log.build_quorum_heads(),
         )

@@ -355,6 +355,8 @@ class FetchReport(_Report, frozen=True):
     """See `Consensus.is_restored`."""
     is_withheld: bool = False
     """See `RestoredLog`."""
+    opponents: tuple[str, ...] = ()
+    """See `RestoredLog.list_opponents`."""
     quorum_heads: dict[str, MemberHead] = msgspec.field(default_factory=dict)
     """Of the peer and its neighbors, if they are a recovery quorum and one `is_restored`."""
 

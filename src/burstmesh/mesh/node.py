@@ -158,7 +158,8 @@ class MeshNode:
         return self.consensus.state.is_recovered and not (self.disk.error or self.replica.fault)
 
     def list_unresolved_contradictions(self) -> list[str]:
-        opponents = self._fetches.restored_log.list_opponents()
+        restored_log = self._fetches.restored_log
+        opponents = restored_log.list_opponents() or restored_log.list_reported_opponents()
         return opponents or self._fetches.head_comparison.list_unresolved_contradictions()
 
     def start(self) -> None:

@@ -55,6 +55,12 @@ class RestoredLog:
         heads = {name: get_member_head(h) for name, h in self._context.neighbors.received.items()}
         return sorted(set().union(*map(self._find_opponents, [heads, *self._list_quorums()])))
 
+    def list_reported_opponents(self) -> list[str]:
+        """Return the members that report a contradiction with this log, while it is withheld."""
+        name, reachable = self._context.settings.name, self._context.neighbors.reachable
+        reporters = sorted(n for n, h in reachable.items() if name in h.fetch.opponents)
+        return reporters if reporters and self.is_withheld else []
+
     def is_reply_ignored(self, sender: str) -> bool:
         """Return whether a RecoverReply must not count, since recovery ends the withholding."""
         is_unknown = sender not in self._context.neighbors.received
