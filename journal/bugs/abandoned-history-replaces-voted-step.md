@@ -5,6 +5,6 @@
   The follower, the only bad disk, then restored a backup of the abandoned step 7. All three trained on from that history, without a warning or an exit.
 - **Cause:** peers compare only committed heads. The leader's is in the common prefix, so it contradicts nothing, and its catch-up prefers the fetched record to its vote.
 - **Failed attempt:** [withholding an unconfirmed log](lagging-member-copies-abandoned-history.md) left this case, since the leader counted as confirming that log.
-  That page also has the tester's untried design, which compares votes.
+  A comparison of votes fixed it unless the voter had rebooted, but was part of [an attempt that stalled healthy meshes](lagging-member-copies-abandoned-history.md#a-fourth-attempt-the-requester-decides-and-votes-are-compared).
 - **Test:** `test_vote_preserves_a_reported_step_beside_an_abandoned_history` is expected to fail.
   Its control, `test_vote_preserves_a_reported_step_beside_a_backup_of_the_same_history`, passes.

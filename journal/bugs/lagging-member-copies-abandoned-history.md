@@ -41,11 +41,27 @@ With it, they resumed a median of 0 s and at most 5 s later. The tester repeated
 
 The attempt's simulator tests detected 5 of the tester's 9 mutations of it. Other test files were not run against them.
 
-## Untried designs
+## A fourth attempt: the requester decides, and votes are compared
 
-These are the tester's, and none was built:
+Commit 4d7b69fa has it, in about 210 source lines. Its source was not merged.
 
-- The requester decides. It takes a holder's records once its own recovery quorum contradicts none of them, and relays the others' heads to the holder for that comparison.
-- Every peer with an unconfirmed log names a contradiction in `status`, and the docs say how the labs choose the history to keep.
-- Heartbeats report the accepted record's ballot and hash. A member whose vote differs from an unconfirmed log does not confirm it, and the ready majority decides that step.
-  A vote that lost also differs, so a difference alone must end no peer.
+- A restored log is withheld until the recovery quorum of its holder, or of a neighbor that relays its heads, contradicts none of it.
+- The vote state holds the inode and ctime of `data-id`, so that a reboot withholds nothing.
+- Heartbeats report each vote. The highest vote of a recovered majority can contradict a restored log.
+
+It fixed both reported cases on real processes. Of 150 simulated restores, the same 125 resumed with and without it, at most 6.5 s later.
+Two independent testers (models) then found these regressions on real processes:
+
+| Regression | Outcome |
+|---|---|
+| A lost vote stalled a mesh with one history, after the other two members had moved, or had rebooted and upgraded | Fixed in 57fdf4af, by counting only a recovered majority's votes |
+| Two restored logs that contradict each other were both withheld | `status` named it, but the stall remained |
+| Three of four members with one history stalled. One lacked an admission, the restored one had no direct link to the new member, and the fourth was down | Not fixed. A sketch served that neighbor too, which by reading lets through an abandoned history that admitted a key |
+| `chmod -R` counted as a restore, so a lagging member could not catch up while the third was down | Not fixed |
+
+The bug also remained in six forms: a volume snapshot; `mv` or `rsync` over the directory, which keep the inode and ctime; a backup of an earlier release;
+an unrecovered neighbor that lacks a change of members; a voter that has rebooted; and an abandoned history that removed a member.
+In the last one, two peers train on, and the holder of the committed steps shows only that it has no majority. Using only relayed quorums for it stalled 3 of 3 simulated meshes with one cut link.
+
+So it stalled healthy majorities after ordinary operations, and protected against only some restores.
+Untried: serving only the list of members to a neighbor that needs it for its links, and relaying heads over several hops.

@@ -10,7 +10,7 @@ from tests.simulator.test_retrained_steps import commit_amendment
 from tests.support.mesh_simulation import start_simulation
 
 
-def restore_abandoned_history(has_member_change=False, has_lagging_member=False):
+def restore_abandoned_history(has_member_change=False, has_lagging_member=False, is_removal=False):
     """Return a simulation and its three stopped peers, of which the last has a longer history."""
     abandoned, old_peers = start_simulation(3, step_count=1000)
     simulation, peers = start_simulation(3, step_count=1000)
@@ -20,9 +20,11 @@ def restore_abandoned_history(has_member_change=False, has_lagging_member=False)
     wait_for_step(simulation, commit_amendment(simulation, running, 3) + 3, running)
     wait_for_step(abandoned, len(simulation.checker.records) + 2, old_peers)
     if has_member_change:
-        abandoned.change_members("move", old_peers[-1].name)
+        kind, peer = ("remove", old_peers[0]) if is_removal else ("move", old_peers[-1])
+        abandoned.change_members(kind, peer.name)
         assert abandoned.world.run_until(lambda: abandoned.checker.membership_step, 60)
-    wait_for_step(abandoned, len(abandoned.checker.records) + 3, old_peers)
+    remaining = old_peers[1:] if is_removal else old_peers
+    wait_for_step(abandoned, len(abandoned.checker.records) + 3, remaining)
     for peer in (*peers, *old_peers):
         peer.stop()
         peer._checker = Mock()  # It would reject the second history at once.

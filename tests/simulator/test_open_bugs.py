@@ -39,8 +39,11 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="an unrecovered peer serves its log")
-def test_lagging_member_copies_no_abandoned_history():
-    simulation, (_, lagging, stale) = restore_abandoned_history(has_lagging_member=True)
+@pytest.mark.parametrize("is_removal", [False, True])
+def test_lagging_member_copies_no_abandoned_history(is_removal):
+    simulation, (_, lagging, stale) = restore_abandoned_history(
+        has_member_change=is_removal, has_lagging_member=True, is_removal=is_removal
+    )
     lagging.start()
     stale.start()
     simulation.world.run_until(lambda: False, 10)
