@@ -104,6 +104,7 @@ class WorkerAccess:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
         pool.manager.is_run_finished = node.completion.is_confirmed
+        pool.manager.count_pilot_links = self.pilots.count_links
         self.release_pilots(node)
         if self._has_external_connection:
             pool.manager.expect_external_worker(was_deferred=self._has_ended_deferral)

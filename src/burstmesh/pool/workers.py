@@ -3,6 +3,7 @@
 import itertools
 import logging
 import math
+import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from weakref import WeakSet
@@ -44,6 +45,8 @@ _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
 RESTART_TIMEOUT_S = 30.0
 """How long an audit of the peer's machine waits for a remote worker to start or restart."""
+_PILOT_ID_PATTERN = re.compile(r"-([0-9a-f]{8})-\d+$")
+"""Captures the part of a worker id that all processes of one `launch.pilot.Pilot` share."""
 _MAX_CPU_SET_COUNT = 4096
 """The hosts and machine ids of this many of the latest CPU sets are kept."""
 
@@ -64,6 +67,7 @@ class WorkerManager:
         self.ledger = ledger
         self.is_run_finished = False
         """Whether the pilots have been told to exit."""
+        self.count_pilot_links: Callable[[], int] = lambda: 0
         self._plan_fallback = PlanFallback(context, self._remove_workers)
         self.launches = Launches(
             context, launcher, self._disconnect_worker, self._plan_fallback.handle_memory_kill
@@ -88,6 +92,8 @@ class WorkerManager:
         self._restart_deadline = -math.inf
         self._start_deadline: float | None = None
         """For the first worker that the peer has not launched. It may be remote."""
+        self._local_pilots: dict[str, bool] = {}
+        """By id, those with a ready process before `_start_deadline`: True if one computes."""
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
 
@@ -114,7 +120,9 @@ class WorkerManager:
 
     def get_restart_deadline(self) -> float | None:
         """Return until when a remote worker is expected, if none is ready."""
-        deadline = max(self._restart_deadline, self._start_deadline or -math.inf)
+        deadline, pilots = self._restart_deadline, self._local_pilots
+        if self.count_pilot_links() > len(pilots) or not any(pilots.values()):
+            deadline = max(deadline, self._start_deadline or -math.inf)
         is_pending = self._context.get_time() < deadline
         has_none = is_pending and all(map(self.is_on_peer_machine, self.list_computing()))
         return deadline if has_none else None
@@ -186,7 +194,14 @@ class WorkerManager:
             worker.cpu_type = report.cpu_type
             self.ready[worker], worker.ready_at = None, worker.heard_at
             self.launches.handle_ready(worker.name)
-            if not (worker.name.startswith(ID_PREFIX) or worker.registration.is_aggregator):
+            is_computing = not worker.registration.is_aggregator
+            is_pending = self._context.get_time() < (self._start_deadline or math.inf)
+            match = _PILOT_ID_PATTERN.search(worker.name)
+            if worker.name.startswith(ID_PREFIX):
+                return
+            if match and is_pending and self.is_on_peer_machine(worker):
+                self._local_pilots[match[1]] = self._local_pilots.get(match[1]) or is_computing
+            elif is_computing:
                 self._start_deadline = -math.inf
 
     def locate_worker(self, worker: Worker, reached_beacon: str | None) -> None:
