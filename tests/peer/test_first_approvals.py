@@ -8,6 +8,7 @@ import pytest
 from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.members import load_members
+from burstmesh.directory import amendments
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
@@ -15,6 +16,7 @@ from tests.peer import test_fork_members
 from tests.peer.test_amended_sources import RATE, format_mixture, write_tokens
 from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
+from tests.support.guests import call_command
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli, write_run
 
@@ -151,3 +153,21 @@ def test_amend_in_a_fork_keeps_the_tokens_of_a_source_committed_after_its_step(t
     write_tokens(source_path, 2)
     run_path.write_text(re.sub("# source-digest: code .*\n", "", run_text))
     assert approve_streams() != expected_digests
+
+
+def test_amend_replaces_a_source_that_is_pending_at_the_end_of_a_forks_partial_log(
+    tmp_path, monkeypatch
+):
+    (peer,) = create_mesh(tmp_path, [1]).peers
+    write_tokens(tmp_path / "code.npy", 1)
+    write_tokens(tmp_path / "other.npy", 2)
+    approve_list(peer, format_source(tmp_path / "code.npy"))
+    with run_peers([peer], until_step=1):
+        pass
+    (pending,) = list_added_streams(load_amendment_approval(peer.directory).amendments)
+    run_path = peer.directory / "run.toml"
+    run_path.write_text(run_path.read_text().replace("code.npy", "other.npy"))
+    monkeypatch.setattr(amendments, "_find_fork_step", lambda path: 100)
+    call_command("amend", peer.directory)
+    (approved,) = list_added_streams(load_amendment_approval(peer.directory).amendments)
+    assert approved.digest != pending.digest

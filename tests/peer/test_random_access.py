@@ -225,6 +225,8 @@ class RunningMesh:
         self.backups = [copy_directory(self.peers[0].directory, self.root / "0")]
         # `fork` approves no list for a lab that has neither logged nor voted for `step`.
         unapproved = [p.directory for p in self.peers if not load_amendment_approval(p.directory)]
+        lagging = [p.directory for p, head in zip(self.peers, heads, strict=True) if head < step]
+        assert set(unapproved) <= set(lagging)
         for peer in self.peers:
             peer.start()
         for directory in unapproved:

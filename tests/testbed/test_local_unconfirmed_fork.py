@@ -6,6 +6,7 @@ from burstmesh import api
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
+from tests.peer.test_amended_sources import format_mixture, write_tokens
 from tests.support.runs import run_cli, write_run
 
 AMENDMENT = "\n[[amendments]]\nfrom_step = 4\noptimizer.learning_rate = 0.05\n"
@@ -46,6 +47,19 @@ def test_marked_list_is_refused_until_amend(parent_directory, tmp_path, is_list_
         run_cli("amend", path)
     expected_checksum = api.read_log(parent_directory)[-1].checksum
     assert (train_mesh(paths[0], fork) == expected_checksum) == is_list_corrected
+
+
+def test_fork_is_refused_until_an_inherited_source_has_its_tokens(tmp_path):
+    train_mesh(run_path := write_run(tmp_path), parent := tmp_path / "mesh", until_step=2)
+    write_tokens(source_path := tmp_path / "code.npy", 1)
+    amendment = format_mixture(4, f'name = "code", files = ["{source_path}"]')
+    run_path.write_text(f"{run_path.read_text()}\n{amendment}")
+    expected_checksum = train_mesh(run_path, parent)
+    api.fork_directory(parent, fork := tmp_path / "fork", step=2)
+    write_tokens(source_path, 2)
+    assert "`# source-digest: code`" in run_cli("local", "--dir", fork, expected_status=2).stderr
+    write_tokens(source_path, 1)
+    assert train_mesh(fork / "peer-0/run.toml", fork) == expected_checksum
 
 
 def test_list_of_an_unmarked_majority_is_approved(parent_directory, tmp_path):

@@ -173,12 +173,13 @@ class Corpus:
         return map(read_sequence, sequences)
 
     def pin_amendments(
-        self, amendments: Amendments, committed: Amendments = (), step: int = 0
+        self, amendments: Amendments, committed: Amendments = (), step: int = 0, fork_step: int = 0
     ) -> Amendments:
         """Return `amendments` as other labs may receive them, after checking the new streams.
 
         `committed` is the list of the committed `step`. Each added stream gets its digest, and a
         committed one its committed `files`. Only another name or other `files` replace its tokens.
+        A stream that no step after `fork_step` uses needs no files.
         """
         if names := _find_shared_names(amendments) - _find_shared_names(committed):
             raise InputError(
@@ -219,7 +220,7 @@ class Corpus:
             context_length = get_first_context_length(run, new_stream)
             self.added_streams.open_stream(new_stream).check_headers(context_length)
         if new_streams:
-            added = self.open_added_streams(run, step)
+            added = self.open_added_streams(run, max(step, fork_step))
             accepted = [*self.streams, *(s for key, s in added.items() if key not in new_streams)]
             self._check_overlaps([*self.streams, *added.values()], {s.split for s in accepted})
         return run.amendments

@@ -164,8 +164,10 @@ def prepare_amendments(
         if problem := find_elapsed_warmup(run, amendment):
             logger.warning("%s", problem)
     if list_added_streams(amendments) or any(amendment.model for amendment in amendments):
-        step = max(committed.step, _find_fork_step(path) or 0)  # A fork's log may end earlier.
-        amendments = get_corpus().pin_amendments(amendments, committed.amendments, step)
+        fork_step = _find_fork_step(path) or 0  # A fork's log may end earlier.
+        amendments = get_corpus().pin_amendments(
+            amendments, committed.amendments, committed.step, fork_step
+        )
         _check_past(path, effective, amendments, committed.step)
     return amendments
 

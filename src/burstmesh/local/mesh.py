@@ -40,7 +40,9 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     save_amendment_approval,
 )
+from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
+from burstmesh.directory.digest_comments import check_inherited_tokens
 from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_advice
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.directory.startup import check_stored_run, get_last_step, lock_directory
@@ -279,6 +281,9 @@ class LocalMesh:
         amendments = prepare_amendments(
             run, path, logs[path], lambda: open_corpus(run, path / "manifest.bin")
         )
+        previous = load_amendment_approval(path)
+        known = logs[path].amendments + (previous.amendments if previous else ())
+        check_inherited_tokens(path / "run.toml", amendments, known)
         for peer in self.peers:
             copy_added_manifests(path, peer.directory)
             save_amendment_approval(peer.directory, logs[path], amendments, submit_approval)
