@@ -1,8 +1,10 @@
 """`local` approves no list of amendments that `fork` has marked as unconfirmed."""
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh import api
+from burstmesh.config.loader import format_run_config
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
@@ -53,3 +55,20 @@ def test_list_of_an_unmarked_majority_is_approved(parent_directory, tmp_path):
     run_path = fork / "peer-0/run.toml"
     run_path.write_text(UNCONFIRMED_MARK + run_path.read_text())
     assert train_mesh(run_path, fork) == api.read_log(parent_directory)[-1].checksum
+
+
+@pytest.mark.parametrize("keeps_amendment", [True, False])
+def test_mark_is_ignored_for_the_list_of_an_own_step(parent_directory, tmp_path, keeps_amendment):
+    api.fork_directory(parent_directory, fork := tmp_path / "fork", step=2)
+    expected_checksum = api.read_log(parent_directory)[-1].checksum
+    train_mesh(run_path := fork / "peer-0/run.toml", fork, until_step=3)
+    for path in fork.glob("peer-*/run.toml"):
+        run = api.load_config(path)
+        assert run.amendments
+        run = run if keeps_amendment else replace(run, amendments=())
+        path.write_text(UNCONFIRMED_MARK + format_run_config(run))
+    if keeps_amendment:
+        assert train_mesh(run_path, fork) == expected_checksum
+    else:
+        with pytest.raises(InputError, match="unconfirmed"):
+            train_mesh(run_path, fork)
