@@ -118,6 +118,9 @@ def read_vocabulary(source: str, file_names: set[str]) -> Vocabulary | None:
 
 def describe_vocabulary_difference(tokenizer: Tokenizer, vocabulary: Vocabulary) -> str | None:
     """Like `describe_tokenizer_difference`, for the result of `read_vocabulary`."""
+    for token_id, token_text in vocabulary.tokens.items():
+        if not (isinstance(token_id, int) and 0 <= token_id < 2**32):
+            return f"vocab.json gives {token_text!r} the id {token_id!r}, which is not a uint32"
     added_ids = tokenizer.get_added_tokens_decoder().keys()
     for token_id in sorted({*vocabulary.tokens, *tokenizer.get_vocab(False).values()} - added_ids):
         if (token := tokenizer.id_to_token(token_id)) != (other := vocabulary.tokens.get(token_id)):
@@ -128,7 +131,9 @@ def describe_vocabulary_difference(tokenizer: Tokenizer, vocabulary: Vocabulary)
     content["model"]["merges"] = vocabulary.merges
     try:
         variant = Tokenizer.from_str(json.dumps(content))
-    except Exception as error:  # The library has no exception type of its own.
+    except BaseException as error:  # The library exports no exception type, even for a panic.
+        if not isinstance(error, Exception) and type(error).__name__ != "PanicException":
+            raise
         return f"merges.txt does not fit the vocabulary: {error}"
     text = find_distinguishing_text(tokenizer, variant)
     return text and f"their merges give different ids to {text[:40]!r}"
