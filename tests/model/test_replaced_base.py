@@ -295,3 +295,22 @@ def test_first_start_resolves_a_datatrove_name_only_in_the_cache(tmp_path, monke
     with refusal if location == "hub_cache" else contextlib.nullcontext():
         OpenedPeer(path, PeerOptions())
     assert not requests
+
+
+@pytest.mark.parametrize("key", ["init_from", "tokenizer"])
+def test_offer_defers_the_comparison_with_the_source_of_an_amendment(tmp_path, monkeypatch, key):
+    save_base(tmp_path)
+    shutil.copy(tmp_path / "source/tokenizer.json", tmp_path / "own.json")
+    amendments = [{"from_step": 2, "data": {"sources": [prepare_source(tmp_path, "web")]}}]
+    overrides = {
+        "init_from": {"model": FINE_TUNING},
+        "tokenizer": {"model": MODEL, "data": {"tokenizer": "own.json"}},
+    }[key]
+    path = create_lone_peer(tmp_path, amendments=amendments, **overrides)
+    save_other_tokenizer(tmp_path / ("own.json" if key == "tokenizer" else "source/tokenizer.json"))
+    run = load_run_config(path / "run.toml")
+    with monkeypatch.context() as patch:
+        patch.setattr(checks, "list_token_files", lambda _: pytest.fail("the source is listed"))
+        assert not check_edited_tokenizers(run, path, may_search=False)
+    with pytest.raises(InputError, match="different tokenizers"):
+        check_edited_tokenizers(run, path)

@@ -13,6 +13,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
+from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.loader import adopt_numerics_version
 from burstmesh.config.members import (
@@ -200,7 +201,8 @@ def open_run(
 def check_edited_tokenizers(run: RunConfig, path: Path, may_search: bool = True) -> bool:
     """Before a founder's first start, check tokenizers that have changed since `init` or `join`.
 
-    Return False if a search of the corpus is outstanding, since `may_search` is False.
+    Return False if a search of the corpus, or a comparison with the sources of amendments, is
+    outstanding, since `may_search` is False. Either can exceed the timeout of a guest's request.
     """
     if not ((run.model.init_from or run.data.tokenizer) and _is_first_start_of_founder(path)):
         return True
@@ -212,6 +214,9 @@ def check_edited_tokenizers(run: RunConfig, path: Path, may_search: bool = True)
         return True
     streams = open_stored_corpus(run, path, may_lag=True).streams
     files = [file for stream in streams for file in stream.files]
+    if not may_search and any(list_added_streams(run.amendments)):
+        check_configured_tokenizers(replace(run, amendments=()), files)
+        return False
     check_configured_tokenizers(run, files)
     if checked_digest.split()[1:] != digest.split()[1:]:  # The hashes of model.init_from.
         if not may_search:

@@ -27,7 +27,7 @@ from burstmesh.model.factory_import import has_declared_inputs
 from burstmesh.peer.joining.messages import RunOffer
 
 UNCHECKED_BASE_COMMENT = "# unchecked-base\n"
-"""Precedes an offered run config if the inviter has not searched the corpus for its base's words.
+"""Precedes an offered run config if the inviter has deferred a check of its edited tokenizers.
 
 Without it, `join` records the offered tokenizers as checked.
 """
