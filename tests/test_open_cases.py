@@ -1,0 +1,88 @@
+"""Expected failures for open bugs of starting pilots and of forks."""
+
+import contextlib
+from unittest.mock import Mock
+
+import pytest
+
+from burstmesh import api
+from burstmesh.config.loader import load_run_config
+from burstmesh.directory.amendments import read_committed_amendments
+from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
+from burstmesh.errors import InputError
+from burstmesh.local.approval import check_list_is_confirmed
+from burstmesh.peer import worker_access
+from burstmesh.pool.workers import RESTART_TIMEOUT_S
+from burstmesh.reference import trainer
+from tests.peer.test_amended_sources import format_mixture, write_tokens
+from tests.pool.test_starting_pilots import LOCAL_WORKER_ID, create_pool, start_local_worker
+from tests.support.faulty_hosts import flip_low_bit
+from tests.support.pool_simulation import SHARD_S
+from tests.support.runs import append_text, list_checksums, write_run
+from tests.testbed.test_local_unconfirmed_fork import AMENDMENT, train_mesh
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def add_source(run_path, from_step):
+    """Return the path of the source's token file."""
+    write_tokens(source_path := run_path.with_name("code.npy"), 1)
+    append_text(run_path, format_mixture(from_step, f'name = "code", files = ["{source_path}"]'))
+    return source_path
+
+
+@mark_open_bug("only the first pilot's connection starts the wait, even if that pilot is local")
+def test_peer_machine_waits_for_a_remote_pilot_that_connects_late(monkeypatch):
+    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
+    simulated, server = create_pool(pilot_count=1)
+    simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
+    start_local_worker(simulated, LOCAL_WORKER_ID)
+    simulated.advance_time(RESTART_TIMEOUT_S + 1)
+    server.handle_open(Mock())
+    simulated.pool.manager.expect_external_worker()  # As in each `WorkerAccess.update_pilots`.
+    simulated.start_step()
+    simulated.advance_time(2.5 * SHARD_S)
+    simulated.add_machine(1)
+    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
+    assert simulated.counters["audit_mismatch"] and not simulated.sums
+
+
+@mark_open_bug("`local` removes the `# source-digest` comments before the fork's first step")
+def test_second_local_in_a_fork_keeps_the_tokens_of_an_inherited_source(tmp_path):
+    train_mesh(run_path := write_run(tmp_path), parent := tmp_path / "mesh", until_step=2)
+    source_path = add_source(run_path, from_step=4)
+    expected_checksum = train_mesh(run_path, parent)
+    api.fork_directory(parent, fork := tmp_path / "fork", step=2)
+    train_mesh(fork / "peer-0/run.toml", fork, until_step=2)
+    write_tokens(source_path, 2)
+    with contextlib.suppress(InputError):
+        assert train_mesh(fork / "peer-0/run.toml", fork) == expected_checksum
+
+
+@mark_open_bug("the fork of a reference run has no digest of a source that was committed later")
+def test_reference_fork_keeps_the_tokens_of_an_inherited_source(tmp_path, monkeypatch):
+    monkeypatch.setattr(trainer, "DEFAULT_SNAPSHOT_INTERVAL_STEPS", 2)
+    source_path = add_source(run_path := write_run(tmp_path), from_step=3)
+    trainer.run_reference(load_run_config(run_path), parent := tmp_path / "parent", 1, until_step=3)
+    api.fork_directory(parent, fork := tmp_path / "fork", step=2)
+    write_tokens(source_path, 2)
+    with contextlib.suppress(InputError):
+        trainer.run_reference(load_run_config(run_path), fork, 1, until_step=3)
+        assert list_checksums(fork)[-1] == list_checksums(parent)[-1]
+
+
+@mark_open_bug("`local` accepts any marked list that begins with the list of the fork's own step")
+def test_marked_amendment_that_the_fork_has_not_committed_is_refused(tmp_path):
+    train_mesh(write_run(tmp_path), parent := tmp_path / "mesh", until_step=1)
+    api.fork_directory(parent, fork := tmp_path / "fork", step=1)
+    train_mesh(run_path := fork / "peer-0/run.toml", fork, until_step=2)
+    run_path.write_text(UNCONFIRMED_MARK + run_path.read_text() + AMENDMENT)
+    logs = {path: read_committed_amendments(path, True) for path in sorted(fork.glob("peer-*"))}
+    error_message = ""
+    try:
+        check_list_is_confirmed(load_run_config(run_path), logs)
+    except InputError as error:
+        error_message = str(error)
+    assert "unconfirmed" in error_message
