@@ -7,10 +7,7 @@ import pytest
 
 from burstmesh import api
 from burstmesh.config.loader import load_run_config
-from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.errors import InputError
-from burstmesh.local.approval import check_list_is_confirmed
 from burstmesh.peer import worker_access
 from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.reference import trainer
@@ -19,7 +16,7 @@ from tests.pool.test_starting_pilots import LOCAL_WORKER_ID, create_pool, start_
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 from tests.support.runs import append_text, list_checksums, write_run
-from tests.testbed.test_local_unconfirmed_fork import AMENDMENT, train_mesh
+from tests.testbed.test_local_unconfirmed_fork import train_mesh
 
 
 def mark_open_bug(reason):
@@ -71,18 +68,3 @@ def test_reference_fork_keeps_the_tokens_of_an_inherited_source(tmp_path, monkey
     with contextlib.suppress(InputError):
         trainer.run_reference(load_run_config(run_path), fork, 1, until_step=3)
         assert list_checksums(fork)[-1] == list_checksums(parent)[-1]
-
-
-@mark_open_bug("`local` accepts any marked list that begins with the list of the fork's own step")
-def test_marked_amendment_that_the_fork_has_not_committed_is_refused(tmp_path):
-    train_mesh(write_run(tmp_path), parent := tmp_path / "mesh", until_step=1)
-    api.fork_directory(parent, fork := tmp_path / "fork", step=1)
-    train_mesh(run_path := fork / "peer-0/run.toml", fork, until_step=2)
-    run_path.write_text(UNCONFIRMED_MARK + run_path.read_text() + AMENDMENT)
-    logs = {path: read_committed_amendments(path, True) for path in sorted(fork.glob("peer-*"))}
-    error_message = ""
-    try:
-        check_list_is_confirmed(load_run_config(run_path), logs)
-    except InputError as error:
-        error_message = str(error)
-    assert "unconfirmed" in error_message

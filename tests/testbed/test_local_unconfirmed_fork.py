@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from burstmesh import api
-from burstmesh.config.loader import format_run_config
+from burstmesh.config.loader import format_run_config, load_run_config
+from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
+from burstmesh.local.approval import check_list_is_confirmed
 from tests.peer.test_amended_sources import format_mixture, write_tokens
 from tests.support.runs import run_cli, write_run
 
@@ -86,3 +88,13 @@ def test_mark_is_ignored_for_the_list_of_an_own_step(parent_directory, tmp_path,
     else:
         with pytest.raises(InputError, match="unconfirmed"):
             train_mesh(run_path, fork)
+
+
+def test_marked_amendment_that_the_fork_has_not_committed_is_refused(tmp_path):
+    train_mesh(write_run(tmp_path), parent := tmp_path / "mesh", until_step=1)
+    api.fork_directory(parent, fork := tmp_path / "fork", step=1)
+    train_mesh(run_path := fork / "peer-0/run.toml", fork, until_step=2)
+    run_path.write_text(UNCONFIRMED_MARK + run_path.read_text() + AMENDMENT)
+    logs = {path: read_committed_amendments(path, True) for path in sorted(fork.glob("peer-*"))}
+    with pytest.raises(InputError, match="unconfirmed"):
+        check_list_is_confirmed(load_run_config(run_path), logs)

@@ -17,8 +17,8 @@ from burstmesh.mesh.consensus.paxos import get_majority
 def check_list_is_confirmed(run: RunConfig, logs: Mapping[Path, CommittedAmendments]) -> None:
     """Refuse the list of a marked peer in `logs`, unless a majority has it without the mark.
 
-    Any other list in `run` is the operator's decision. So is one that keeps the list of a step
-    that the fork itself has committed.
+    Any other list in `run` is the operator's decision. The list of a step that the fork itself
+    has committed needs no confirmation.
     """
 
     def is_run_list(amendments: Amendments) -> bool:
@@ -43,13 +43,12 @@ def check_list_is_confirmed(run: RunConfig, logs: Mapping[Path, CommittedAmendme
 
 
 def _keeps_list_of_own_step(run: RunConfig, path: Path) -> bool:
-    """Return whether `path` has logged a step after its fork point, with a prefix of `run`'s list.
+    """Return whether `path` has logged a step after its fork point, with the list of `run`.
 
-    A marked run.toml can lack a later amendment that its lab approved with `amend --approve`.
+    A marked run.toml can differ from the list that its lab approved with `amend --approve`.
     """
     fork_point = load_fork_point(path / FOUNDERS_FILE_NAME)
     step, amendments = read_committed_amendments(path)
     if not fork_point or step <= fork_point.step:
         return False
-    prefix = run.amendments[: len(amendments)]
-    return is_equivalent(remove_digests(amendments), remove_digests(prefix))
+    return is_equivalent(remove_digests(amendments), remove_digests(run.amendments))
