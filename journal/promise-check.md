@@ -148,6 +148,7 @@ With seed 41, the checker rejected all 14 tampered copies. Only the last soak's 
 
 At commit 9d2b154d, which has those, `--workload pipelined --seconds 420 --seed 43` committed 3,223 steps under 296 faults, with 0 violations.
 An independent tester's load driver, with the gradient delay, pilots and restarts, committed 886 steps there, and its checker found them equal to `reference`.
+At commit a6521a43, after the last fixes of pools and the reducer, the same workload with seed 51 committed 1,315 steps under 177 faults on a loaded machine, with 0 violations.
 
 ## Older reports of stalls, crashes and false reports
 
