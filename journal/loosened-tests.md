@@ -314,3 +314,12 @@ A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) 
 | `test_repeated_request_does_not_supersede_a_later_decision` | It compares the ledger without the peer's copy of its revocations |
 | `test_running_peer_refuses_another_user` | It requires unchanged revocations, instead of generation 0 |
 | `test_original_of_a_moved_peer_admits_workers_only_with_the_members_copy` | It waits for the exact copy at the other member, instead of any. It no longer covers generation 0, which earlier directories have |
+
+## Tests of a lagging lab's approval
+
+`fork` [approves no list for a lab that lacks its step](bugs/fetching-fork-revokes-committed-amendment.md). Models that had not written the changes checked these tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` | It expected the implicit approval that was the bug. It now expects none, and runs a fork that commits after that lab's `amend` | Otherwise stricter |
+| `fork_mesh` in peer/test_random_access.py | It runs `amend` for the labs without an approval | That could hide a missing approval, so it now asserts that only lagging labs lack one |
