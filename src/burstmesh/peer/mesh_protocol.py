@@ -14,7 +14,7 @@ from burstmesh.storage.identity import RunIdentity, hash_founders
 from burstmesh.storage.snapshots import list_chunk_bytes
 from burstmesh.training.record import hash_bytes
 
-MESH_PROTOCOL_VERSION = 6
+MESH_PROTOCOL_VERSION = 7
 LINK_TIMEOUT_S = 20.0
 MAX_MESSAGE_BYTES = 1 << 24
 MAX_FIELD_LENGTH = 1024

@@ -565,7 +565,7 @@ POOL_PROTOCOL = WireProtocol(
     max_payload_bytes=1 << 28,
     max_message_bytes=1 << 24,
     avoids_bbr=True,
-    fields={"pool_protocol_version": "9", "numerics_version": str(NUMERICS_VERSION)},
+    fields={"pool_protocol_version": "10", "numerics_version": str(NUMERICS_VERSION)},
 )  # fmt: skip
 
 
