@@ -35,6 +35,7 @@ from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
 from burstmesh.data.manifest import list_splits
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 from burstmesh.directory.approval_files import load_all_approvals, load_own_member
+from burstmesh.directory.copied_files import sync_copied_files
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME, TOKENIZERS_DIGEST_FILE_NAME
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
@@ -158,6 +159,7 @@ def open_run(
     )
     warn_of_numerics_defects(run)
     must_store_weights = bool(run.model.factory and not run.model.init_from)
+    unsynced_paths: set[Path] = set()
 
     def create_and_store_state() -> TrainingState:
         """The replay changes these weights, and a further call of the factory can give others."""
@@ -184,6 +186,7 @@ def open_run(
             )
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_starting_state, run, layout, path, weights_hash)
+        sync_copied_files(path, unsynced_paths)  # After the recovery, which frees a full disk.
         record_provenance(run, path, identity.fingerprint, store.log.head.step > 0, corpus)
         if must_store_weights and not restored.snapshot_step:  # The state came from the cache.
             create_weights = partial(create_initial_weights, run, layout, False)

@@ -8,6 +8,7 @@ import uvloop
 
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
 from burstmesh.config.peer import LISTEN_ADVICE
+from burstmesh.directory.copied_files import check_empty_files
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
@@ -29,6 +30,7 @@ from burstmesh.version import get_version
 def check_peer(
     directory: Path, worker_count: int | None, wait_s: float | None
 ) -> Iterator[Finding]:
+    check_empty_files(directory)
     status, is_running = None, False
     with contextlib.suppress(PeerNotRunningError):
         with contextlib.suppress(PeerStartingError):

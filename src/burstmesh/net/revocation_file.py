@@ -24,6 +24,8 @@ REVOCATIONS_FILE_NAME = "revocations.json"
 ANCESTORS_FILE_NAME = "ancestors.toml"
 MAX_REVOKED_COUNT = 10_000
 """Their digests fit in one frame."""
+EMPTY_COPY = b"{}"
+"""Among `copies`, it lets a corrupt file count as one without entries."""
 _RANDOM_BITS = 20
 _MIN_TIMED_GENERATION = 1 << 41
 """A generation is a Unix time in ns with random low bits.
@@ -34,6 +36,10 @@ _REPLACED_GENERATION_EXPIRY = datetime(9999, 1, 1, tzinfo=UTC)
 """Marks an entry of `expiries` that is no digest, but a generation. Earlier releases ignore it."""
 
 _WriteFile: TypeAlias = Callable[[Path, bytes], None]
+
+
+class CorruptRevocationsError(InputError):
+    """The file is empty or corrupt, and no copy replaces it."""
 
 
 class _RevocationFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -121,7 +127,7 @@ def revoke_credential(
 def revoke_all_credentials(
     directory: Path, write_file: _WriteFile = replace_shared_file, copies: Iterable[bytes] = ()
 ) -> None:
-    with _edit_file(directory, write_file, copies) as content:
+    with _edit_file(directory, write_file, [*copies, EMPTY_COPY]) as content:
         # A file from a backup lacks later generations, which a counter would repeat.
         time_ns = max(int(1e9 * datetime.now(UTC).timestamp()), content.generation)
         content.drop_digests()
@@ -135,10 +141,18 @@ def draw_first_generation(directory: Path) -> None:
 
 
 def _read_merged_file(directory: Path, copies: Iterable[bytes]) -> _RevocationFile:
-    content = _read_file(directory / REVOCATIONS_FILE_NAME)
+    intact_copies = []
     for copy in copies:
         with suppress(msgspec.DecodeError, ValueError):
-            _merge_copy(content, msgspec.json.decode(copy, type=_RevocationFile))
+            intact_copies.append(msgspec.json.decode(copy, type=_RevocationFile))
+    try:
+        content = _read_file(directory / REVOCATIONS_FILE_NAME)
+    except CorruptRevocationsError:
+        if not intact_copies:
+            raise
+        content = _RevocationFile()
+    for intact_copy in intact_copies:
+        _merge_copy(content, intact_copy)
     return content
 
 
@@ -182,7 +196,11 @@ def _read_file(path: Path) -> _RevocationFile:
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except (msgspec.DecodeError, ValueError) as error:
-        raise InputError(f"{path}: {error}") from None
+        raise CorruptRevocationsError(
+            f"{path} is empty or corrupt ({error}), so no pilot is admitted; unless another member "
+            f"has its copy, restore it, or run `burstmesh credential {path.parent} --revoke-all` "
+            "and issue new credentials"
+        ) from None
 
 
 @contextmanager

@@ -15,6 +15,7 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.credential import Revocations
 from burstmesh.net.revocation_file import (
+    EMPTY_COPY,
     REVOCATIONS_FILE_NAME,
     build_revocations,
     merge_revocations,
@@ -125,7 +126,7 @@ class RevocationReplica:
         directory = self._copies.directory
         if self._content not in (b"", self._saved_content):
             with contextlib.suppress(InputError):  # The next `update_copies` reports it.
-                if merge_revocations(directory, ()) != self._content:
+                if merge_revocations(directory, [EMPTY_COPY]) != self._content:
                     write_file(directory / REVOCATIONS_FILE_NAME, self._content)
                 self._saved_content = self._content
 

@@ -1,6 +1,7 @@
 """Checks that a starting peer and `burstmesh doctor` share. Each raises InputError."""
 
 import contextlib
+import logging
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -9,7 +10,13 @@ from msgspec.structs import replace
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, Member, load_fork_id
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    load_fork_id,
+    load_members,
+)
 from burstmesh.config.peer import PeerConfig
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.files import NoMatchError
@@ -20,11 +27,18 @@ from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.model.stage import Engine
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import load_member_credential
-from burstmesh.net.revocation_file import load_revocations
+from burstmesh.net.revocation_file import (
+    EMPTY_COPY,
+    REVOCATIONS_FILE_NAME,
+    CorruptRevocationsError,
+    load_revocations,
+)
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.amended_plans import check_amended_memory
 from burstmesh.worker.planner import plan_memory
+
+logger = logging.getLogger(__name__)
 
 
 def load_own_credential(directory: Path, config: PeerConfig) -> Credential:
@@ -47,8 +61,21 @@ def find_own_member(directory: Path, credential: Credential, members: Sequence[M
 
 
 def load_merged_revocations(copies: RevocationCopies) -> Revocations:
-    contents = copies.list_copies(load_ledger(copies.directory))
-    return load_revocations(copies.directory, copies.fork_id, contents)
+    """A peer with other members waits for their copy of a corrupt file, and defers its pilots."""
+    directory, fork_id = copies.directory, copies.fork_id
+    contents = copies.list_copies(load_ledger(directory))
+    try:
+        load_revocations(directory, fork_id, contents[:-1])
+    except CorruptRevocationsError:
+        # A lone member's ledger lacks every revocation since its peer last ran.
+        if len(load_members(directory / MEMBERS_FILE_NAME)) == 1:
+            raise
+        logger.warning(
+            "%s is empty or corrupt, so the members' copy replaces it; repeat any revocation "
+            "that was made after this peer last reached a majority",
+            directory / REVOCATIONS_FILE_NAME,
+        )
+    return load_revocations(directory, fork_id, [*contents, EMPTY_COPY])
 
 
 def list_accepted_amendments(directory: Path, run: RunConfig) -> Amendments:
