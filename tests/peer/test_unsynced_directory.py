@@ -25,6 +25,8 @@ REFUSED_NAMES = [
     *("run.toml", "peer.toml", "members.toml", "founders.toml", "manifest.bin"),
     *("key.pem", "certificate.pem"),
 ]
+APPROVAL_NAMES = ["own-approvals.json", "approvals.json"]
+"""Either has the lab's own decisions, which no other member may have seen."""
 
 
 def list_files(directory):
@@ -143,13 +145,10 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
         result = run_cli(command, directory, expected_status=2)
         error = result.stdout + result.stderr
         assert all(f"{directory / name} is empty" in error for name in REFUSED_NAMES)
-    recovered_names = set(names) - {*REFUSED_NAMES, "own-approvals.json"}
-    # The ledger holds copies of other files, and own-approvals.json a copy of the ledger.
-    for empty_names in (
-        recovered_names,
-        {*recovered_names, "own-approvals.json"} - {"approvals.json"},
-    ):
-        restore_with_empty_files(*empty_names)
+    restore_with_empty_files(*APPROVAL_NAMES)
+    assert "delete it and repeat" in run_cli("peer", directory, expected_status=2).stderr
+    for intact_name in APPROVAL_NAMES:
+        restore_with_empty_files(*set(names) - {*REFUSED_NAMES, intact_name})
         a.start()
         assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
         wait_for_progress(a)
