@@ -17,7 +17,6 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.copied_files import check_empty_files
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import get_disk_error
@@ -291,7 +290,6 @@ class Peer:
 
 def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
-    check_empty_files(peer_directory)
     if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
         return None
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)

@@ -34,6 +34,7 @@ def start_peer(
     """Run one lab's peer. After the last step it serves the others until SIGTERM."""
     with exit_on_signal(0):
         from burstmesh.config.peer import LISTEN_ADVICE, load_peer_config
+        from burstmesh.directory.copied_files import check_empty_files
         from burstmesh.peer.opened_peer import PeerOptions
         from burstmesh.peer.process import run_peer
         from burstmesh.worker.allocator import use_single_heap
@@ -45,6 +46,7 @@ def start_peer(
         peer_options = PeerOptions(
             workers, until_step, parse_size_option("--peer-memory", peer_memory)
         )
+        check_empty_files(peer_directory)
         config = load_peer_config(peer_directory)
         if config.needs_listen and not config.listen:
             raise InputError(f'launcher.kind is "{config.launcher.kind}", but {LISTEN_ADVICE}')
