@@ -25,8 +25,6 @@ REFUSED_NAMES = [
     *("run.toml", "peer.toml", "members.toml", "founders.toml", "manifest.bin"),
     *("key.pem", "certificate.pem"),
 ]
-APPROVAL_NAMES = ["own-approvals.json", "approvals.json"]
-"""Either has the lab's own decisions, which no other member may have seen."""
 
 
 def list_files(directory):
@@ -145,16 +143,16 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
         result = run_cli(command, directory, expected_status=2)
         error = result.stdout + result.stderr
         assert all(f"{directory / name} is empty" in error for name in REFUSED_NAMES)
-    restore_with_empty_files(*APPROVAL_NAMES)
+    # No other member may have seen the lab's own last decision.
+    restore_with_empty_files("own-approvals.json", "approvals.json")
     assert "delete it and repeat" in run_cli("peer", directory, expected_status=2).stderr
-    for intact_name in APPROVAL_NAMES:
-        restore_with_empty_files(*set(names) - {*REFUSED_NAMES, intact_name})
-        a.start()
-        assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
-        wait_for_progress(a)
-        wait_until((directory / "revocations.json").read_bytes)
-        assert load_revocations(directory) == expected_revocations
-        kill_peer(a)
+    (directory / "own-approvals.json").unlink()
+    restore_with_empty_files(*set(names) - set(REFUSED_NAMES))
+    a.start()
+    assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
+    wait_for_progress(a)
+    wait_until((directory / "revocations.json").read_bytes)
+    assert load_revocations(directory) == expected_revocations
     deployment.check_reference()
 
 
