@@ -11,13 +11,12 @@ from benchmarks.machines.commands import run_role
 SYNCHRONOUS_SPEEDUPS = {1000: 1.4, 200: 1.7}
 PIPELINED_SPEEDUPS = {1000: 2.5, 200: 3.0}
 """Both are over commit 123f9b9, by the Mbit/s between the labs."""
-MAX_PEER_MIB = 12 * 10**9 >> 20
 
 
 def add_targets(arguments: argparse.Namespace, report: Report, figures: Figures) -> None:
     bundle = load_bundle(arguments.bundle)
     targets.add_progress_targets(arguments, report, figures, bundle.first_delayed_step or 1)
-    report.add_target("peer's peak, MiB", figures["peer_peak_mib"], MAX_PEER_MIB, is_maximum=True)
+    targets.add_peer_memory_target(report, figures)
     has_large_batch = bundle.sequences > MAIN_SEQUENCES * len(bundle.peer_addresses)
     is_compute_bound = bundle.is_pipelined and has_large_batch and arguments.wan_mbit == 1000
     targets.add_compute_target(arguments, report, figures, 0.8 if is_compute_bound else None)

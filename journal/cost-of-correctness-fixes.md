@@ -35,7 +35,7 @@ The medians differ by 8% and 3%, and single runs of one commit by up to 32%.
 
 At commit daf70fd7, which adds withdrawals of a restarted peer's sums, five pairs with AdamW took 21.8, 25.1, 21.2, 21.5 and 20.5 s at 4aa466f6, and 27.2, 22.8, 22.6, 22.2 and 21.6 s with the fixes.
 The medians differ by 5%, which is within the earlier commit's range, and those of the CPU time by 2%.
-[One run at full size](time-breakdown.md) has the cost of auditing a pool's first step.
+[One run at full size](time-breakdown-equal-labs.md) has the cost of auditing a pool's first step.
 
 ## `prepare`
 

@@ -1,80 +1,73 @@
 # Where the time of the main job goes
 
-One run of `target` at full size, with the source of commit 8596c830: 355M in int8, Muon with the gradient delay, 4,096 sequences a step, and the standard faults.
-Sixteen peers, 100 ms apart at 1 Gbit/s, each had 200 workers of 2 GB on 15 hosts. All 256 machines were 8-core Zen 4 guests, whose cores also ran their network tunnels.
-One peer was killed in step 6, and restarted 30 s later. The run's time limit ended it after step 10 of 12, so the table has steps 5 to 10.
-All sixteen peers have equal checksums at each step. The reference computed no step of this size.
+The main job is `cooperative`: the recipe's 341M Llama (int8, Muon at resolution 16, the delay from step 2) on uneven labs with modest peers, under the
+standard faults. [An earlier table](time-breakdown-equal-labs.md) had GPT-2, equal labs and 8-core peers, and hid most of this loss.
 
-## The table
+## Commit c352daf4, at full size
 
-| Duration and limit | s a step | Step / limit | How it was counted |
+One run with 2,048 sequences, on shared Zen 4 guests whose cores also ran their network tunnels. Sixteen labs, 100 ms apart at 1 Gbit/s, had 25, 22, 18, 15, 12, 8, 4, 1,
+25, 20, 15, 15, 12, 10, 6 and 2 hosts of 8 cores: 1,680 cores and 2,300 workers. The first eight peers had 8 cores, and the others 4 cores and 16 GB.
+1,636 workers were killed and 1,949 slowed, and two hosts were killed in each step from 8 on. All peers have equal checksums at each step; no reference ran.
+Workers peaked at 1,628 MiB, and peers at 11.4 GB. Step 1 ended 126 s after the launch.
+
+| Steps 5 to 10 | s a step | Step / limit | How it was counted |
 |---|---|---|---|
-| **Measured** | **39.7** | | The mean of 27, 57, 10, 48, 51 and 45 s, or 105,600 tokens/s |
-| **Limit: the hosts' cores** | **22.5** | **1.76** | 43,250 CPU-seconds in each shard's first finished attempt, over 1,920 cores. It takes the kernels' speed as given |
-| The same, by `reference` | 26.0 | 1.53 | 240 hosts at 671 tokens/s, the mean of the 16 peers' machines after the run. That rate includes a serial update |
-| Limit: a peer's link | 10.0 | 3.96 | 1,254 MB received, at 125 MB/s |
+| **Measured** | **41.2** | | 29, 33, 36, 56, 37 and 55 s: 50,900 tokens/s. `plan` predicts 20.7 s |
+| **Limit: the hosts' cores** | **12.8** | **3.2** | 10.5 CPU-s in each shard's first finished attempt, over 1,680 cores |
+| Limit: a peer's link | 9.2 | 4.5 | 1,150 MB received |
+| A 4-core peer at this commit's cost | 24 | 1.7 | 70 CPU-s in its process, and 25 in the kernel and the tunnel |
 
-Two steps are open, so a step's phases take twice its duration. These are seconds since the median peer began the step, as means of the six steps.
+Two steps are open, so a step's phases take twice its duration.
 
-| Phase | Half done | 90% | Last | Long tail | Why the last was last |
-|---|---|---|---|---|---|
-| A host has the weights | 6.0 | 13.0 | 29.4 | 16.4 | In four steps, its peer was a slower machine (peers 9 and 12). In one, its peer had been killed. One is unexplained |
-| A host's last attempt ends | 41.9 | 54.0 | 63.5 | 9.6 | Faults and slower machines. 53% of the last tenth ended on a repeated shard, against 28% of all hosts. The hypervisor took 0.9 of their cores, against 0.5 |
-| A peer has its pool's sum | 50.8 | 62.5 | 73.2 | 10.7 | In four steps a slower peer, and in two the killed lab's shards (below) |
-| A peer has the whole gradient | 77.4 | 78.5 | 83.5 | 5.0 | All wait for the last pool. In four steps, the last is the restarted peer or peer 12 |
-| A peer has the update | 81.5 | 85.4 | 94.6 | 9.1 | The same two, in five steps. No other peer waits for them here |
-| A peer has committed | 82.2 | 86.1 | 96.6 | 10.5 | As above |
+| Seconds since the median peer began the step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| A host has the weights | 11.5 | 19.7 | 33.8 | 14.1 |
+| A host's last attempt ends | 25.0 | 35.5 | 64.5 | 29.0 |
+| A peer has its pool's sum | 28.8 | 49.2 | 78.9 | 29.7 |
+| A peer has the whole gradient | 82.0 | 82.8 | 83.7 | 0.8 |
+| A peer has the update | 90.7 | 100.5 | 110.3 | 9.7 |
+| A peer has committed | 93.9 | 101.0 | 111.8 | 10.8 |
 
-One attempt, a shard on a worker, takes 13.7 s in the median. The slowest 1% take 32 to 44 s. Its CPU time is 10.3 s, and about 16 s for the slowest 1%.
+One attempt takes 19.3 s in the median, and 42 s at the 99th percentile. Its CPU time is 10.3 s and 15.3 s.
 
-| Core time, from a step's start until 90% of the hosts have finished it | Hosts | Peers |
+| Core time until 90% of the hosts have finished a step | Hosts | Peers |
 |---|---|---|
-| Computing: finished attempts, of either open step | 68.0% | |
-| Computing: cancelled attempts | 0.8% | |
-| Other work of burstmesh. Hosts send and add sums, receive weights and launch workers. Peers also update and audit | 7.4% | 25.3% |
-| Sending, outside burstmesh: the kernel and the tunnel | 2.9% | 9.5% |
+| Computing: finished attempts; cancelled ones | 38.9%; 0.4% | |
+| Other work of burstmesh | 1.9% | 35.3% |
+| Sending: the kernel and the tunnel | 5.0% | 10.8% |
 | Waiting for a disk | 0.0% | 0.0% |
-| Taken by the hypervisor | 6.0% | 8.4% |
-| Idle | 14.9% | 56.8% |
-| - for weights | 4.4% | |
-| - for other labs' pools | 4.0% | |
-| - for shards, in the killed peer's lab | 2.8% | |
-| - beside the host's own attempts, which leave cores unused | 2.5% | |
-| - for the exchange; for its lab's other hosts and sum; for the update and the vote | 0.5%; 0.4%; 0.3% | |
+| Taken by the hypervisor | 6.6% | 10.3% |
+| Idle | 47.2% | 43.5% |
+| - for weights | 20.5% | |
+| - for other labs' pools | 16.1% | |
+| - for the exchange; the update and the vote; anything else | 2.7%; 2.7%; 5.2% | |
 
-In that time a peer received 33 MB/s and sent 25, of 125, and its disk was busy for 0.4% of it. A host received and sent 15 MB/s.
-Over the whole steps, tails included, 57% of the hosts' core time was useful and 25% idle.
+Over whole steps, 31% of the hosts' core time was useful, and 56% idle. The machines mostly waited, so it is the coordination that must change.
 
-| Step | Last pool | The median pool's sum, s | Its last attempt | Its sum | Its shards, of 256 | Cores that the hypervisor took from its peer, of 8 | Cause |
-|---|---|---|---|---|---|---|---|
-| 5 | Peer 9 | 41.6 | 48.9 | 58.0 | 258 | 2.0 | A slower peer |
-| 6 | Peer 6 | 54.1 | 74.7 | 75.3 | 298 | 0.2 | A fault: it got the killed lab's shards at 46 s |
-| 7 | Peer 8 | 50.6 | 49.1 | 58.5 | 343 | 0.1 | More work, from the same fault |
-| 8 | Peer 1 | 43.7 | 47.8 | 55.5 | 268 | 1.9 | A slower peer |
-| 9 | Peer 12 | 69.8 | 91.0 | 97.4 | 324 | 2.6 | A slower peer, and more work |
-| 10 | Peer 12 | 44.9 | 56.4 | 94.6 | 267 | 4.3 | A slower peer: the sum came 38 s after the last attempt |
+| Step | Last pool, and when it had its sum | Why it was last |
+|---|---|---|
+| 5 | Peer 0, 68 s | More work and a fault: it was on step 4 until 40 s, and then lost two running totals |
+| 6 | Peer 15, 63 s | A slower peer: its attempts ended at 41 s, and its optimizer pass, from 32 to 57 s, slowed the sum |
+| 7 | Peer 11, 67 s | The same, from 38 to 71 s |
+| 8 | Peer 11, 90 s | A slower peer: its weights took from 34 to 59 s, during the next pass |
+| 9 | Peer 11, 93 s | It was on step 8 until 52 s. Its sum took 38 s, during a pass |
+| 10 | Peer 11, 90 s | Weights at 37 s, and a host that was killed at 55 s |
 
-The hosts of those pools were not slower: a shard took them 9.9 to 10.9 CPU-seconds. Calling a peer slower rests on its stolen time, which coincides with the delay; no run varied it.
+Every peer repeats all of Muon, which took 6 to 8 s on 8 cores and 13 to 28 s on 4. During that pass a 4-core peer received 15 MB/s, and 47 otherwise. Peer 11 lost
+1.4 of its 4 cores to the hypervisor, and kept a full share of the shards in five of the six steps.
 
-## What stands in the way
+`python -m benchmarks.machines.breakdown` prints these tables. The earlier file has its method.
 
-The step is within twice the limit, and nothing was made faster. The hosts are mostly busy until the 90%, so the loss is the tail.
+## Commit c352daf4, with one host a lab
 
-1. **Every chunk waits for the slowest of sixteen pools,** whose sum comes 22 s after the median one. Subtracting that wait gives an estimate of 60 s instead of 82 for a step's phases, and so 30 s a step.
-   The hard case is a peer that loses half its cores while its hosts are healthy. Peer 12 lost 4 of 8 for two minutes, received 7 to 38 MB/s for most of that time, and kept its shards.
-   All its pool's sums pass through it, and so do its pool's weights. Untried: let another lab repeat a late pool's shards sooner, or let a pool send its sum to another peer.
-2. **A killed peer's lab is out for four steps,** 6 to 9. Its state was in memory, but it needed 68 s after its restart to commit step 8, and by then step 9 had been planned.
-3. **Step 1 took 140 s.** Half the hosts had weights only at 21 s. Each pool's verifier then computed at least three audits in turn, and eleven pools waited 7 to 16 s for them. That is the
-   cost of auditing a pool's first step. The last pool's chunks arrived until 38 s after its last attempt, through an aggregator whose host lost 4 of its 8 cores and kept its role.
-4. **Overdue audits come in waves:** none in steps 5 and 6, then 96, 61, 77 and 26. That is 1% more attempts.
+The same peers with 128 sequences, so that the hosts' limit is 10.6 s. Each row is one run.
 
-[The earlier run](sixteen-labs-pipelined.md) had 174,400 tokens/s on Zen 5, where `reference` was 1.6 times as fast. Its share of that roofline was 0.68, and this run's is 0.66.
-So the correctness fixes between them show no large cost after step 1, but these are single runs on different machines.
-One peer peaked at 12,046 MiB, over the goal of 12 GB; none had a budget or a limit below its machine's 32 GiB. Workers peaked at 1,629 MiB, and none exceeded its cap.
+| Labs | Between labs | Steps, s | Mean | Useful | The busiest peer sends |
+|---|---|---|---|---|---|
+| 16 | 1 Gbit/s | 23, 24, 43, 39, 47 | 35.0 | 30% | 1.1 GB a step |
+| 16 | 200 Mbit/s | 24, 32, 35, 27, 79 | 39.3 | 27% | 1.1 GB |
+| 16, of which 12 have no address | 200 Mbit/s | 126, 72, 52, 83 | 83.3 | 13% | 2.3 GB |
+| The same | 1 Gbit/s | 30, 27, 28, 40, 19 | 28.8 | 37% | 1.7 GB |
+| 64 with 4-core peers, 256 sequences and faster CPUs | 1 Gbit/s | 33, 30, 34, 27, 28 | 30.5 | 20% | About 1 GB |
 
-## Method
-
-`time-breakdown.tar.xz` has every machine's samples and every peer's timeline, without the events of single chunks. Unpack it, and run
-`python -m benchmarks.machines.breakdown run 5 10`. Each machine sampled /proc once a second. An attempt's CPU time is spread evenly over its duration.
-A host's idle time counts for the first of these that holds: its lab has no shards, it lacks an open step's weights, it has a running attempt, or the phase of the oldest open step.
-The windows of successive steps overlap, and each counts in full.
+Behind relays at 200 Mbit/s, step 1 took 282 s, because the leader took the busy relays for lost links.

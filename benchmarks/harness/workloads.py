@@ -29,6 +29,8 @@ MODELS = {
         "355m": (24, 1024, 16, 50257, 1024),
     }.items()
 }
+MODELS["341m"] = MODELS["355m"] | {"family": "llama", "kv_heads": 4, "ffn_width": 3072}
+MODELS["341m"] |= {"tie_embeddings": True}
 FILE_BOUNDARIES = (0.62, 0.9, 0.9001, 0.97)
 """The fractions of the corpus at which one file ends and the next begins."""
 NUMERIC_PACKAGES = ("data", "kernels", "model", "training")
@@ -58,7 +60,7 @@ def create_run(
     optimizer: dict[str, object] | None = None,
     amendments: list[dict[str, object]] | None = None,
 ) -> RunConfig:
-    """Return a GPT-2 run with the product's defaults. Callers stop it long before its last step."""
+    """Return a run with the product's defaults. Callers stop it long before its last step."""
     corpus_directory = prepare_corpus(directory, shape["vocab_size"])
     table = {
         "steps": 1000,

@@ -1,6 +1,7 @@
 """The bundle: the input files of one run, which every machine receives."""
 
 import argparse
+import math
 import shutil
 import subprocess
 import sys
@@ -37,6 +38,8 @@ class Bundle(msgspec.Struct, frozen=True):
     """These two have one entry for each lab."""
     precision: str = "mixed"
     is_pipelined: bool = False
+    address_count: int | None = None
+    """If set, only that many of the first peers advertise their addresses."""
 
     @property
     def last_step(self) -> int:
@@ -49,6 +52,9 @@ class Bundle(msgspec.Struct, frozen=True):
     @property
     def host_count(self) -> int:
         return sum(self.host_counts)
+
+    def has_address(self, peer_index: int) -> bool:
+        return self.address_count is None or peer_index < self.address_count
 
     def get_host_pool(self, host_index: int) -> tuple[int, int]:
         """Return the peer index and the worker count of a host. Hosts are numbered lab by lab."""
@@ -90,9 +96,7 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         shutil.rmtree(directory)
     host_counts = get_host_counts(arguments, lab_count)
     worker_counts = [
-        arguments.workers_per_host * count
-        if arguments.workers_per_host
-        else arguments.workers_per_lab
+        min(arguments.workers_per_lab, (arguments.workers_per_host or math.inf) * count)
         for count in host_counts
     ]
     bundle = Bundle(
@@ -107,10 +111,11 @@ def create_bundle(arguments: argparse.Namespace) -> None:
         worker_counts=worker_counts,
         precision=arguments.precision,
         is_pipelined=arguments.pipelined,
+        address_count=arguments.addresses,
     )
     shape = MODELS[bundle.model]
     settings = (arguments.directory, shape, bundle.sequences, bundle.engine, bundle.precision)
-    optimizer = parse_settings(arguments.optimizer)
+    optimizer = arguments.recipe | parse_settings(arguments.optimizer)
     if bundle.is_pipelined:
         amendment = {"from_step": DELAY_FROM_STEP, "optimizer": {"gradient_delay": 1}}
         recipe = {"name": "muon", "gradient_resolution": 16}
@@ -126,7 +131,7 @@ def create_bundle(arguments: argparse.Namespace) -> None:
                 launcher=LauncherConfig(kind="external", worker_memory=bundle.worker_memory),
                 data=LocalDataConfig(files=("../corpus/part-*.bin",)),
             ),
-            format_address(host, port),
+            format_address(host, port) if bundle.has_address(index) else None,
         )
         for index, (host, port) in enumerate(map(parse_address, bundle.peer_addresses))
     ]

@@ -2,7 +2,7 @@
 
 import argparse
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from benchmarks.harness.report import Figures, Report, create_parser, run_scenario
@@ -34,10 +34,15 @@ def run_role(
     name: str,
     description: str | None,
     add_targets: Callable[[argparse.Namespace, Report, Figures], None],
+    setups: Mapping[str, Mapping[str, object]] | None = None,
     **defaults: object,
 ) -> None:
+    """`--setup` selects one of `setups`, which are further defaults."""
     parser = _create_role_parser(name, description)
-    parser.set_defaults(**defaults)
+    parser.set_defaults(**{"recipe": {}} | defaults)
+    if setups:
+        parser.add_argument("--setup", choices=setups, default=next(iter(setups)), help="defaults")
+        parser.set_defaults(**setups[parser.parse_known_args()[0].setup])
 
     def dispatch_role(arguments: argparse.Namespace, report: Report) -> None:
         arguments.bundle = arguments.bundle.absolute()
@@ -67,6 +72,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add = parser.add_argument_group("prepare").add_argument
     add("--peers", nargs="+", default=[], metavar="HOST:PORT", help="the members")
     add("--labs", type=int, help="use only the first of --peers")
+    add("--addresses", type=int, help="only the first labs have one, and the others a firewall")
     add("--listen-host", help="what peers bind, if not their own HOST")
     add("--model", choices=MODELS, default="355m", help="the model's shape")
     add("--pipelined", action="store_true", help="train with Muon and gradient_delay = 1")
@@ -75,7 +81,7 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--sequences-per-lab", type=int, default=128, help="of one step")
     add("--hosts-per-lab", type=int, nargs="+", default=[15], help="labs' host counts, repeated")
     add("--workers-per-lab", type=int, default=200, help="divided among a lab's hosts")
-    add("--workers-per-host", type=int, help="instead of --workers-per-lab")
+    add("--workers-per-host", type=int, help="the most on one host")
     add("--worker-memory", default="2GB", help="the memory cap of a worker")
 
     add = parser.add_argument_group("peer and host").add_argument
@@ -83,6 +89,8 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add("--kill-peer", **victim, default=[], help="halfway through its scatter")
     add("--kill-host", **victim, default=[], help="every process of the host at once")
     add("--kill-delay", type=float, default=10, help="seconds from STEP's start to a host's kill")
+    add("--host-kill-interval", type=float, help="seconds between kills of hosts that --seed draws")
+    add("--symmetric-nats", type=int, default=0, help="the number of last labs behind one")
     add("--restart-delay", type=float, default=30, help="seconds until a killed one restarts")
     add("--linger", type=float, default=60, help="seconds that a peer serves others at the end")
     add("--idle-timeout", type=float, default=120, help="seconds that a host outlives its peer")
@@ -105,7 +113,8 @@ def _create_role_parser(name: str, description: str | None) -> argparse.Argument
     add = parser.add_argument_group("report and local").add_argument
     add("--peer-mbit", type=float, nargs="+", default=[1000], help="local: peers' rates, repeated")
     add("--host-cores", type=int, help="local: pin each host to this many cores of its own")
-    add("--baseline", type=Path, help="a report: target's of 123f9b9, hosts' at 128 sequences")
-    add("--wan-mbit", type=int, choices=[200, 1000], default=1000, help="target: between the labs")
+    add("--baseline", type=Path, help="the output of an earlier `report`, to compare with")
+    add("--predicted-step-s", type=float, help="cooperative: the prediction of `burstmesh plan`")
+    add("--wan-mbit", type=int, choices=[200, 1000], default=1000, help="the rate between labs")
     add("--with-baselines", action="store_true", help="local: also run ddp and rate")
     return parser

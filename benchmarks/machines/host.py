@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import random
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -32,16 +33,18 @@ def run_host(arguments: argparse.Namespace) -> None:
     output_path = results / "pilot.log"
     sampler = processes.Sampler(results, arguments.interface)
     deadline = time.time() + arguments.time_limit
-    connected_at = kill_at = restart_at = math.inf
+    connected_at = restart_at = math.inf
+    kill_times = _draw_kill_times(arguments, bundle.host_count)
     with ExitStack() as stack:
         stack.callback(sampler.record_sample)
         pilot = stack.enter_context(processes.run_child(command, output_path))
         while (now := time.time()) < min(deadline, connected_at + arguments.idle_timeout):
-            if now >= kill_at:
+            if now >= min(kill_times, default=math.inf) and restart_at == math.inf:
+                kill_times.remove(min(kill_times))
                 process_count = processes.kill_process_tree(pilot)
                 append_record(results / "kill.jsonl", HostKill(now, process_count))
                 _log_missing_exits(results / LOG_NAME)
-                kill_at, restart_at = math.inf, now + arguments.restart_delay
+                restart_at = now + arguments.restart_delay
                 connected_at = restart_at  # The run may end while the host is down.
             if now >= restart_at:
                 pilot = stack.enter_context(processes.run_child(command, output_path))
@@ -53,8 +56,19 @@ def run_host(arguments: argparse.Namespace) -> None:
                     if processes.has_connection_to(parse_address(peer_address)[1]):
                         connected_at = now
             if kill_step and (started_at := _find_step_start(results / LOG_NAME, kill_step)):
-                kill_step, kill_at = None, started_at + arguments.kill_delay
+                kill_step = None
+                kill_times.append(started_at + arguments.kill_delay)
             time.sleep(processes.POLL_INTERVAL_S)
+
+
+def _draw_kill_times(arguments: argparse.Namespace, host_count: int) -> list[float]:
+    """Return this host's Unix times in a schedule that all hosts draw alike from `--seed`."""
+    if not (interval_s := arguments.host_kill_interval):
+        return []
+    generator, now = random.Random(arguments.seed), time.time()
+    numbers = range(1, int(arguments.time_limit / interval_s) + 1)
+    own_numbers = [n for n in numbers if generator.randrange(host_count) == arguments.index]
+    return [now + number * interval_s for number in own_numbers]
 
 
 def _build_pilot_command(

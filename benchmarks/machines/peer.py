@@ -5,9 +5,11 @@ import math
 import shutil
 import signal
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks.machines.bundle import get_peer_directory, load_bundle, load_bundle_run
+from benchmarks.machines.firewall import drop_inbound_connections
 from benchmarks.machines.processes import POLL_INTERVAL_S, Sampler, run_child
 from benchmarks.machines.records import Commit, append_record, create_role_directory
 from burstmesh.local.mesh import LocalPeer
@@ -38,9 +40,14 @@ def run_peer(arguments: argparse.Namespace) -> None:
     peer.command = [arguments.python, "-m", *command]
     status_command = [arguments.python, "-m", "burstmesh", "status", "--json", "--watch"]
     sampler = Sampler(results, arguments.interface)
-    peer.start()
     try:
-        with run_child([*status_command, str(directory)], results / "status.jsonl"):
+        with ExitStack() as stack:
+            if not bundle.has_address(index := arguments.index):
+                is_symmetric = index >= len(bundle.peer_addresses) - arguments.symmetric_nats
+                stack.enter_context(drop_inbound_connections(bundle, index, is_symmetric))
+            peer.start()
+            status_path = results / "status.jsonl"
+            stack.enter_context(run_child([*status_command, str(directory)], status_path))
             if _record_commits(arguments, peer, sampler, results, kill_step):
                 time.sleep(arguments.linger)
     finally:

@@ -21,20 +21,34 @@ STOP_TIMEOUT_S = 8.0
 TCP_ESTABLISHED = "01"
 
 
-@contextlib.contextmanager
-def run_child(
-    command: Sequence[str], output_path: Path, environment: Mapping[str, str] | None = None
-) -> Iterator[subprocess.Popen[bytes]]:
-    """Run `command` until the block ends. It does not outlive this process."""
+def start_child(
+    command: Sequence[str],
+    output_path: Path,
+    environment: Mapping[str, str] | None = None,
+    pass_fds: Sequence[int] = (),
+) -> subprocess.Popen[bytes]:
+    """Start `command`, which does not outlive this process."""
     with output_path.open("ab") as output:
-        process = subprocess.Popen(
+        return subprocess.Popen(
             command,
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
             env={**os.environ, **(environment or {})},
+            pass_fds=pass_fds,
             preexec_fn=partial(set_parent_death_signal, signal.SIGKILL, os.getpid()),
         )
+
+
+@contextlib.contextmanager
+def run_child(
+    command: Sequence[str],
+    output_path: Path,
+    environment: Mapping[str, str] | None = None,
+    pass_fds: Sequence[int] = (),
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Run `command` until the block ends."""
+    process = start_child(command, output_path, environment, pass_fds)
     try:
         yield process
     finally:

@@ -80,6 +80,7 @@ def summarize_run(arguments: argparse.Namespace) -> Figures:
             "peer_received_mb_per_step": max(peer_usage["received_mb"]),
             "peer_sent_mb_per_step": max(peer_usage["sent_mb"]),
             "peer_mb_per_million_tokens": peer_megabytes / token_count * 1e6,
+            "median_wan_received_mb_per_step": _get_median_wan_megabytes(peers, measured_steps),
             "peers_per_step": peer_usage,
             "hosts_per_step": host_usage,
             **summarize_core_time(peers, measured_steps, host_usage),
@@ -143,6 +144,16 @@ def _compare_checksums(commits: list[list[Commit]], references: list[Path]) -> F
         "peers_by_step": [len(group) for group in commits],
         "steps_equal_to_reference": len(reference_commits),
     }
+
+
+def _get_median_wan_megabytes(peers: list[Path], steps: range) -> float:
+    """Return what the median peer has received from the others in a step, by its own metrics."""
+    megabytes = []
+    for peer in peers:
+        rows = [row for row in read_records(peer / "metrics.jsonl", dict) if row["step"] in steps]
+        if counts := [row["labs"][peer.name] for row in rows if peer.name in row["labs"]]:
+            megabytes.append(statistics.mean(c.get("received_bytes", 0) for c in counts) / 1e6)
+    return statistics.median(megabytes or [0.0])
 
 
 def _get_peak_bytes(logs: list[list[Sample]]) -> int:

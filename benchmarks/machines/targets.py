@@ -6,6 +6,8 @@ from benchmarks.harness.report import Figures, Report, divide_figures
 from benchmarks.machines.bundle import load_bundle
 from benchmarks.machines.results import summarize_rates
 
+MAX_PEER_MIB = 12 * 10**9 >> 20
+
 
 def add_progress_targets(
     arguments: argparse.Namespace, report: Report, figures: Figures, reference_steps: int | None
@@ -14,9 +16,14 @@ def add_progress_targets(
     last_step = load_bundle(arguments.bundle).last_step
     report.add_target("committed steps", figures["committed_steps"], last_step)
     equal_steps = figures["steps_equal_to_reference"]
-    report.add_target("steps equal to the reference", equal_steps, reference_steps or last_step)
+    expected_steps = last_step if reference_steps is None else reference_steps
+    report.add_target("steps equal to the reference", equal_steps, expected_steps)
     memory_kills = figures["whole_run_faults"]["out_of_memory"]
     report.add_target("memory kills", memory_kills, 0, is_maximum=True)
+
+
+def add_peer_memory_target(report: Report, figures: Figures) -> None:
+    report.add_target("peer's peak, MiB", figures["peer_peak_mib"], MAX_PEER_MIB, is_maximum=True)
 
 
 def add_gap_target(report: Report, figures: Figures, limit: float, first_step: int = 1) -> None:

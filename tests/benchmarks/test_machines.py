@@ -12,11 +12,14 @@ import pytest
 
 from benchmarks.harness.network import Network
 from benchmarks.harness.report import Report
+from benchmarks.harness.workloads import MODELS
 from benchmarks.hosts import add_targets
 from benchmarks.machines import results
 from benchmarks.machines.bundle import Bundle, load_bundle, load_bundle_run
 from benchmarks.machines.records import Commit, HostKill, ReferenceRate, Sample, append_record
+from burstmesh.config.members import load_members
 from burstmesh.errors import InputError
+from burstmesh.model.engines import get_layout
 from burstmesh.monitoring.timeline import FORMAT_VERSION, TimelineEvent, TimelineFile
 from burstmesh.storage.reader import StepSummary
 
@@ -162,12 +165,16 @@ def test_checksum_that_differs_from_the_reference_ends_the_report(arguments):
         results.summarize_run(arguments)
 
 
-def test_target_scenario_continues_after_a_killed_peer_and_host(tmp_path):
+def skip_without_namespaces():
     try:
         with Network() as network:
             network.add_host(100)
     except (InputError, OSError, subprocess.CalledProcessError) as error:
         pytest.skip(f"needs network namespaces and tc: {error}")
+
+
+def test_target_scenario_continues_after_a_killed_peer_and_host(tmp_path):
+    skip_without_namespaces()
     options = (
         "--model 1m --labs 3 --hosts-per-lab 1 --workers-per-lab 2 --sequences 24 --steps 40 "
         "--kill-peer 1 3 --kill-host 0 2 --kill-delay 0 --restart-delay 1 --fault-free "
@@ -180,3 +187,29 @@ def test_target_scenario_continues_after_a_killed_peer_and_host(tmp_path):
     assert 0 < figures["useful_core_share"] < 1 - figures["idle_core_share"]
     assert min(figures["hosts_per_step"]["received_mb"]) > 0
     assert not list((tmp_path / "directory").glob("machine-*"))
+
+
+def test_cooperative_has_uneven_labs_and_the_recipes_model(tmp_path):
+    addresses = " ".join(f"127.0.0.1:{7000 + index}" for index in range(16))
+    run_scenario(tmp_path, "cooperative", f"prepare --model 1m --peers {addresses}")
+    bundle = load_bundle(tmp_path / "bundle")
+    assert (bundle.host_count, sum(bundle.worker_counts), bundle.sequences) == (210, 2300, 2048)
+    run = load_bundle_run(tmp_path / "bundle")
+    assert (run.optimizer.name, run.precision) == ("muon", "int8")
+    model = msgspec.structs.replace(run.model, **MODELS["341m"])
+    assert round(get_layout(msgspec.structs.replace(run, model=model)).size / 1e6) == 341
+
+
+def test_cooperative_trains_behind_firewalls_while_hosts_are_killed(tmp_path):
+    skip_without_namespaces()
+    options = (
+        "--setup nat --model 1m --labs 3 --addresses 1 --symmetric-nats 1 --workers-per-host 1 "
+        "--sequences 12 --steps 40 --host-kill-interval 15 --restart-delay 1 --fault-free "
+        "--linger 10 --idle-timeout 8 --time-limit 300"
+    )
+    line = run_scenario(tmp_path, "cooperative", f"local {options}")
+    assert line["run"]["steps_equal_to_reference"] == 44
+    assert line["run"]["whole_run_faults"]["host_kills"] > 0
+    assert 0 < line["limits"]["wan_s"] < line["limits"]["step_s"]
+    members = load_members(tmp_path / "bundle/peer-0/members.toml")
+    assert [bool(member.address) for member in members] == [True, False, False]

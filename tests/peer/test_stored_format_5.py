@@ -3,7 +3,7 @@
 | Directory | Members | Last step | History |
 |---|---|---|---|
 | mesh, lone | a, b, c; a | 5 | format-1/run.toml with 12 steps |
-| muon | a, b, c | 5 | An int8 Llama with Muon, the gradient delay and a longer context from step 7 |
+| muon | a, b, c | 5 | An int8 Llama with Muon and the delay, whose context grows in step 7 |
 | fork, lone-fork | a, b, c; a | 5 | Forks after step 3, which amended step 4 |
 | unstarted-fork | a, b, c | 5 | A fork after step 5, whose peers have never run |
 | shrunk | a, b | 5 | c was removed after step 2 |

@@ -1,0 +1,1 @@
+"""Disturbances under which goodput can fall far below what the remaining capacity allows."""
