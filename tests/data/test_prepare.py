@@ -151,7 +151,7 @@ def test_resumed_output_is_identical(
     def run_prepare(name: str) -> dict[str, bytes]:
         written_names.clear()
         source, output = tmp_path / "input-*", tmp_path / name
-        prepare_file(source, output, tokenizer_path, held_out_fraction=0.1)
+        prepare_file(source, output, tokenizer_path, held_out_fraction=0.1, allow_duplicates=True)
         return {path.name: path.read_bytes() for path in output.iterdir()}
 
     monkeypatch.setattr(prepare_output, "replace_file", write_until_limit)

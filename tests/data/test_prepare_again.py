@@ -13,7 +13,7 @@ from burstmesh.data.files import list_files
 from burstmesh.data.prepare_state import PrepareOptions, find_prepared_corpora
 from burstmesh.data.tokenizer import PassageEncoder, train_tokenizer
 from burstmesh.errors import InputError
-from tests.support.held_out_split import disable_added_separators
+from tests.support.held_out_split import use_version_4_split
 
 LINES = [json.dumps({"text": f"Call 555-{index:04d} at dawn. " * 10}) for index in range(400)]
 
@@ -113,7 +113,7 @@ def test_job_resumes_after_an_invalid_line_is_corrected(monkeypatch):
 
 def test_version_1_directory_is_read_and_verified(monkeypatch):
     with monkeypatch.context() as patch:
-        disable_added_separators(patch)
+        use_version_4_split(patch)
         expected = run_prepare(vocab_size=260)
     options = {"tokenizer": None, "vocab_size": 260, "eos_token": None, "field": "text"}
     state = {
@@ -133,6 +133,7 @@ def test_version_1_directory_is_read_and_verified(monkeypatch):
         files["prepare.json"] = json.loads(files["prepare.json"]) | {
             "legacy_group_count": None,
             "version_4_group_count": None,
+            "version_5_group_count": None,
         }
     assert actual == expected
 
@@ -144,7 +145,7 @@ def test_version_1_directory_is_read_and_verified(monkeypatch):
 
 def test_version_2_directory_resumes_without_tokenizing_its_parts_again(monkeypatch):
     with monkeypatch.context() as patch:
-        disable_added_separators(patch)
+        use_version_4_split(patch)
         expected = run_prepare()
     state = json.loads(expected["prepare.json"])
     passages = [(json.loads(line)["text"], True) for line in LINES]

@@ -22,7 +22,8 @@ from tests.support.held_out_split import assert_documents
 from tests.support.runs import run_cli
 
 DOCUMENTS = [f"Barge {index} left the café. " * (1 + index**3 % 29) for index in range(300)]
-OPTIONS = PrepareOptions(tokenizer="source.json", held_out_fraction=0.1)
+OPTIONS = PrepareOptions(tokenizer="source.json", held_out_fraction=0.1, allow_duplicates=True)
+JOB_OPTIONS = PrepareOptions(vocab_size=270, held_out_fraction=0.1, allow_duplicates=True)
 # The command with small sizes. It kills itself before its `argv[1]`th rename to a name that
 # matches `argv[2]`, unless that index is 0.
 JOB_PROGRAM = """
@@ -106,7 +107,7 @@ def run_share(number, total, options=OPTIONS, name="output", **keywords):
 def run_jobs(*jobs, pattern="*"):
     """Run each (part, index of the fatal rename) in a process, and return their exit statuses."""
     options = ["--vocab-size", "270", "--held-out-fraction", "0.1", "--threads", "1"]
-    command = ["prepare", "inputs", "--output", "output", *options, "--part"]
+    command = ["prepare", "inputs", "--output", "output", *options, "--allow-duplicates", "--part"]
     processes = [
         subprocess.Popen(
             [sys.executable, "-c", JOB_PROGRAM, str(rename_index), pattern, *command, part]
@@ -118,7 +119,7 @@ def run_jobs(*jobs, pattern="*"):
 
 def test_concurrent_parts_that_store_equal_chunks_give_the_corpus_of_one_job():
     write_mixed_inputs()
-    expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
+    expected = run_single(options=JOB_OPTIONS)
     assert run_jobs(("1/3", 0), ("2/3", 0), ("3/3", 0)) == [0, 0, 0]
     assert read_output() == expected
 
@@ -126,7 +127,7 @@ def test_concurrent_parts_that_store_equal_chunks_give_the_corpus_of_one_job():
 def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
     # A job skips the chunks that another has stored, so equal texts would vary its rename count.
     write_mixed_inputs(has_distinct_texts=True)
-    expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
+    expected = run_single(options=JOB_OPTIONS)
     assert len(expected) > 20
     assert run_jobs(("0/3", 0), ("1/3", 3), ("2/3", 0)) == [0, -signal.SIGKILL, 0]
     assert not list(Path("output").glob("*.npy"))
@@ -138,7 +139,7 @@ def test_concurrent_parts_with_kills_give_the_corpus_of_one_job():
 
 def test_parts_that_store_equal_chunks_may_be_killed():
     write_mixed_inputs()
-    expected = run_single(options=PrepareOptions(vocab_size=270, held_out_fraction=0.1))
+    expected = run_single(options=JOB_OPTIONS)
     assert run_jobs(("1/3", 3)) == [-signal.SIGKILL]
     assert len(list(Path("output").glob(".*/*.npz"))) == 2
     # Every job renames at least its index, whichever chunks the others have stored.
@@ -258,6 +259,7 @@ def test_malformed_records_are_skipped_and_counted_once():
     assert read_output() == run_single("single", skips_malformed=True)
     assert read_output() | {"prepare.json": b""} == expected | {"prepare.json": b""}
     command = ("prepare", "inputs", "--tokenizer", "source.json", "--output", "command")
+    command += ("--allow-duplicates",)
     assert "skipped 11 malformed records" in run_cli(*command, "--skip-malformed").stderr
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.data import prepare, prepare_batches, tokenizer_sample
 from burstmesh.data.prepare_inputs import list_inputs
@@ -44,7 +45,7 @@ def unfinished_corpora(tmp_path, monkeypatch):
 
 def resume_corpus(name, *added_inputs):
     files = list_inputs(["inputs", *added_inputs], Path(name)).files
-    state = prepare.prepare_corpus(files, Path(name), OPTIONS[name])
+    state = prepare.prepare_corpus(files, Path(name), replace(OPTIONS[name], allow_duplicates=True))
     return {key: value for part in state.parts for key, value in part.file_hashes.items()}
 
 
@@ -61,11 +62,8 @@ def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora):
     old_names = resume_corpus("strip").keys()
     Path("added.txt").write_text(text := Path("inputs/b.txt").read_text())
     names = resume_corpus("strip", "added.txt").keys() - old_names
-    tokens = np.concatenate([np.load(f"strip/{name}") for name in names])
-    # The document ends once in the training files, and each batch's held-out tail ends too.
-    state = json.loads(Path("strip/prepare.json").read_text())
-    batch_count = sum(
-        part["batch_count"] for part in state["parts"] if names & {*part["file_hashes"]}
-    )
+    arrays = {name: np.load(f"strip/{name}") for name in names}
     ids = load_tokenizer("strip/tokenizer.json").encode(text).ids
-    assert sorted(tokens) == sorted([*ids, 0, *[0] * batch_count])
+    assert sorted(token for array in arrays.values() for token in array if token) == sorted(ids)
+    # The document ends once in the training files.
+    assert sum((a == 0).sum() for name, a in arrays.items() if name.startswith("train")) == 1

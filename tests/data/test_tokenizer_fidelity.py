@@ -227,7 +227,8 @@ def test_trained_tokenizer_covers_the_end_of_the_input(monkeypatch, file_count, 
     for index, documents in enumerate(np.array_split([latin] * 1800 + [greek] * 200, file_count)):
         write_documents(documents, f"{index}.jsonl")
     for output in ("first", "second", "first"):
-        prepare_corpus(list_files(["*.jsonl"]), Path(output), PrepareOptions(vocab_size=500))
+        options = PrepareOptions(vocab_size=500, allow_duplicates=True)
+        prepare_corpus(list_files(["*.jsonl"]), Path(output), options)
     assert Path("first/tokenizer.json").read_bytes() == Path("second/tokenizer.json").read_bytes()
     assert [
         len(item) for item in load_tokenizer("first/tokenizer.json").encode_batch([latin, greek])

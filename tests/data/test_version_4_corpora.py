@@ -39,7 +39,7 @@ def repeat_command(name, *added_inputs, share=None, skips_malformed=False):
     arguments = (
         list_files([f"{name.partition('-')[0]}.jsonl", *added_inputs]),
         Path(name),
-        options,
+        replace(options, allow_duplicates=True),
     )
     return (
         prepare_share(*arguments, share) if share else prepare_corpus(*arguments, skips_malformed)
@@ -58,12 +58,16 @@ def test_finished_corpus_keeps_its_files(name):
     repeat_command(name)
     assert read_files(name) == expected
     shutil.copy(f"{name}.jsonl", "added.jsonl")
-    assert repeat_command(name, "added.jsonl").version == 5
+    assert repeat_command(name, "added.jsonl").version == 6
     Path(name, "train-000000.npy").unlink()
     repeat_command(name, "added.jsonl")
     files = read_files(name)
     assert files["train-000000.npy"] == expected["train-000000.npy"]
-    assert (files["train-000001.npy"] == files["train-000000.npy"]) == (name != "long")
+    old_ids, added_ids = (
+        np.concatenate([np.load(p) for p in sorted(Path(name).glob(pattern), reverse=True)])
+        for pattern in ("*-000000.npy", "*-000001.npy")
+    )
+    assert np.array_equal(added_ids, old_ids) == (name != "long")
 
 
 @pytest.mark.parametrize("share", [None, Share(1, 1)])

@@ -8,9 +8,9 @@ import numpy as np
 from burstmesh.data import prepare
 
 
-def disable_added_separators(monkeypatch):
-    """Make `prepare` write exactly one separator for each document, also for a divided one."""
-    monkeypatch.setattr(prepare._PrepareJob, "_add_separators", lambda _, *pieces: pieces)
+def use_version_4_split(monkeypatch):
+    """Make `prepare` hold out each batch's tail, and add no separator to a divided document."""
+    monkeypatch.setattr(prepare._PrepareJob, "_get_version", lambda _, group_index: 4)
 
 
 def assert_documents(directory, documents, separator_id):

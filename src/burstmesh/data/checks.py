@@ -5,7 +5,7 @@ They apply to a new run only. A run that has begun must stay resumable and open 
 
 import logging
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
@@ -39,8 +39,8 @@ from burstmesh.data.formats import (
     list_token_files,
     read_tokenizer_name,
 )
-from burstmesh.data.listing_checks import check_matches
-from burstmesh.data.manifest import Manifest, Split, read_blocks
+from burstmesh.data.listing_checks import check_matches, check_token_side_files
+from burstmesh.data.manifest import BLOCK_TOKENS, Manifest, Split, read_blocks
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_checks import check_prepared_files
 from burstmesh.data.prepare_state import PreparedCorpus, find_prepared_corpora
@@ -80,6 +80,7 @@ def check_sources(
         if split not in accepted_splits:
             for pattern, files in zip(split.patterns, pattern_matches, strict=True):
                 check_matches(pattern, files)
+                check_token_side_files(pattern, files)
             check_prepared_files(split.patterns, pattern_matches, needs_prepared_separators(run))
     identities = (get_file_identity(file) for file, _ in matches)
     _check_distinct(matches, identities, "is the same file as", accepted_splits)
@@ -205,8 +206,29 @@ def check_dtype(run: RunConfig, manifest: Manifest) -> None:
 def check_contents(streams: Sequence[TokenStream], accepted_splits: Collection[Split] = ()) -> None:
     """Refuse a file whose tokens occur twice in `streams`, unless only in `accepted_splits`."""
     matches = [(file, stream.split) for stream in streams for file in stream.files]
-    digests = (digest for stream in streams for digest in stream.hash_files())
+    digests = [digest for stream in streams for digest in stream.hash_files()]
     _check_distinct(matches, digests, "has the same tokens as", accepted_splits)
+    # The manifest hashes bytes, so files of one length and of different types are read again.
+    arrays = [array for stream in streams for array in stream.list_arrays()]
+    layouts = {(array.token_count, array.dtype) for array in arrays}
+    dtype_counts = Counter(token_count for token_count, _ in layouts)
+
+    def hash_end_ids(index: int) -> Hashable:
+        file, array = matches[index][0], arrays[index]
+        if not digests[index] or dtype_counts[array.token_count] == 1:
+            return None
+        starts = (0, max(array.token_count - BLOCK_TOKENS, 0))
+        content = b"".join(read_blocks(file, array, start, BLOCK_TOKENS) for start in starts)
+        ids = np.frombuffer(content, array.dtype).astype(np.int64)
+        return array.token_count, blake3(ids.tobytes()).digest()
+
+    keys = map_in_threads(hash_end_ids, range(len(arrays)), REQUEST_CONCURRENCY)
+    _check_distinct(matches, keys, "has the same tokens as", accepted_splits)
+    first_hashes = (digest for stream in streams for digest in stream.hash_first_blocks())
+    try:
+        _check_distinct(matches, first_hashes, "begins with the tokens of", accepted_splits)
+    except InputError as error:  # One may have been merged from others, or only share a preamble.
+        logger.warning("%s", error)
 
 
 def _check_distinct(

@@ -7,13 +7,17 @@ import glob
 import os
 import re
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from fnmatch import fnmatchcase
+from functools import partial
+from heapq import nlargest
+from operator import attrgetter
 
 from burstmesh.config.locations import is_url
 from burstmesh.data.files import FILE_LIST_SUFFIX, File
+from burstmesh.data.formats import is_token_file
 from burstmesh.data.local_glob import check_parents
-from burstmesh.data.text import get_file_format
+from burstmesh.data.text import TextFormat, get_file_format
 from burstmesh.errors import InputError
 
 _TEMPORARY_NAME = re.compile(
@@ -28,6 +32,18 @@ _TABLE_NAME = re.compile(
 _BACKUP_SUFFIX = re.compile(r"(~|\.bak|\.orig|\.old)$")
 _CARD_NAME = re.compile(r"^(readme|licen[cs]e)(\.(md|txt|rst))?$", re.IGNORECASE)
 _UNDERSCORE_NAME = re.compile(r"^_[^=]*$")  # "_key=value" is a partition.
+_SYSTEM_NAME = re.compile(r"^(\._.*|\.DS_Store|Thumbs\.db|desktop\.ini)$|:Zone\.Identifier$")
+_CHECKSUM_NAME = re.compile(r"(?i)(^|\.)(md5|sha\d{1,3}|b[23]sum|checksum)(sum)?s?(\.txt)?$")
+_SIDE_SUFFIX = re.compile(r"\.(crc|sig|asc|idx|idx\.info|index|meta|metadata|lock|dvc|done)$")
+_PROSE_NAME = re.compile(r"(?i)\.(txt|text|md|rst|tex|html?)(\.\w+)?$")
+# Megatron, NeMo, nanotron, OLMo and many scripts end the name of such an array with its content.
+_AUXILIARY_ARRAY_NAME = re.compile(
+    r"(?i)_indexmap_|(^|[-_.])(idx|index|indices|masks?|labels|offsets|lengths|lens|sizes|"
+    r"(position|doc|document|segment|token_type)_ids)([-_](part|epoch|of|[0-9a-f*?]+)\d*)*"
+    r"\.(npy|bin|\*)$"
+)
+_TOKEN_SUFFIXES = (".npy", ".bin", ".ds")
+_UNSHUFFLED_NAME = re.compile(r"_unshuffled\.ds$")
 
 
 def check_matches(
@@ -51,22 +67,13 @@ def check_matches(
             if not allows_dangling_links:
                 raise InputError(message) from None
             print(f"warning: {message}", file=sys.stderr)
-    locations, segments = {file.location for file in files}, pattern.split("/")
+    locations = {file.location for file in files}
     is_job_output = any(file.name == "_SUCCESS" for file in files)
     formats = {get_file_format(f, None) for f in files if f.size and not _CARD_NAME.match(f.name)}
     is_data_set = "parquet" in formats or formats == {"jsonl"}
 
-    def check_names(file: File, names: Sequence[str], rule: re.Pattern[str], kind: str) -> None:
-        for name in filter(rule.search, names):
-            if not any(rule.search(s) and (name == s or fnmatchcase(name, s)) for s in segments):
-                raise InputError(
-                    f"{pattern} matches {file.location}, but {name!r} marks {kind}; move it, use "
-                    "a pattern that matches only data, or name the file itself if it is data"
-                )
-
-    for file in new_files:
-        if not file.size or pattern.endswith(FILE_LIST_SUFFIX):
-            continue
+    check_names = partial(_check_names, pattern)
+    for file in _list_selected_files(pattern, new_files):
         names = file.location.split("/")
         check_names(file, names, _TEMPORARY_NAME, "the output of an unfinished job or download")
         check_names(file, names, _TABLE_NAME, "a table whose files may hold deleted or old rows")
@@ -76,6 +83,72 @@ def check_matches(
             check_names(file, [file.name], _CARD_NAME, "the description of a data set")
         if is_job_output or os.path.splitext(file.name)[1] == ".parquet":
             check_names(file, names, _UNDERSCORE_NAME, "files that Spark and pyarrow ignore")
+
+
+def check_text_side_files(
+    pattern: str,
+    files: Sequence[File],
+    is_new: Callable[[File], bool],
+    text_format: TextFormat | None,
+) -> None:
+    """Refuse the matches of `pattern` that describe its data, and would be read as plain text."""
+    locations = {file.location for file in files}
+    plain_files = [file for file in files if get_file_format(file, text_format) == "text"]
+    are_most_records = 2 * sum(f.size for f in plain_files) < sum(f.size for f in files)
+    for file in _list_selected_files(pattern, filter(is_new, plain_files)):
+        _check_names(pattern, file, [file.name], _SYSTEM_NAME, "a file manager's metadata")
+        _check_names(pattern, file, [file.name], _CHECKSUM_NAME, "a list of checksums")
+        if _SIDE_SUFFIX.sub("", file.location) in locations:
+            _check_names(pattern, file, [file.name], _SIDE_SUFFIX, "another match's side file")
+        if are_most_records and not _PROSE_NAME.search(file.name):
+            _check_suffix(pattern, file, "a file that is neither records nor prose")
+
+
+def check_token_side_files(pattern: str, files: Sequence[File]) -> None:
+    """Refuse the matches of `pattern` that accompany token files, and could pass for such."""
+    files = list(filter(is_token_file, files))
+    suffixes = (*_TOKEN_SUFFIXES, *(_get_suffix(f) for f in nlargest(1, files, attrgetter("size"))))
+    shuffled_directories = {
+        os.path.dirname(file.location) for file in files if file.name.endswith("_shuffled.ds")
+    }
+    for file in files:  # A file list may have been made from a listing.
+        _check_names(pattern, file, [file.name], _SYSTEM_NAME, "a file manager's metadata")
+    for file in _list_selected_files(pattern, files):
+        _check_names(pattern, file, [file.name], _AUXILIARY_ARRAY_NAME, "an index or a mask")
+        if os.path.dirname(file.location) in shuffled_directories:
+            _check_names(pattern, file, [file.name], _UNSHUFFLED_NAME, "a shuffled file's source")
+        if _get_suffix(file) not in suffixes:
+            _check_suffix(
+                pattern, file, "another type than the largest match's, so not a token file"
+            )
+
+
+def _list_selected_files(pattern: str, files: Iterable[File]) -> list[File]:
+    """Omit empty files, and those that a file list names."""
+    return [] if pattern.endswith(FILE_LIST_SUFFIX) else [file for file in files if file.size]
+
+
+def _get_suffix(file: File) -> str:
+    """Omit its digits, which may number the parts of one file."""
+    return re.sub(r"\d", "", os.path.splitext(file.name)[1])
+
+
+def _check_suffix(pattern: str, file: File, kind: str) -> None:
+    ending = os.path.splitext(file.name)[1] or file.name
+    _check_names(pattern, file, [file.name], re.compile(re.escape(ending) + "$"), kind)
+
+
+def _check_names(
+    pattern: str, file: File, names: Sequence[str], rule: re.Pattern[str], kind: str
+) -> None:
+    """Refuse `file` if `rule` matches one of `names`, unless a segment of `pattern` spells it."""
+    for name in filter(rule.search, names):
+        segments = pattern.split("/")
+        if not any(rule.search(s) and (name == s or fnmatchcase(name, s)) for s in segments):
+            raise InputError(
+                f"{pattern} matches {file.location}, but {name!r} marks {kind}; move it, use "
+                "a pattern that matches only data, or name the file itself if it is data"
+            )
 
 
 def check_http_listing(pattern: str, files: Sequence[File]) -> None:

@@ -201,13 +201,13 @@ class Manifest:
         """Return a digest of the tokens of one file."""
         return blake3(self.read_hashes(file_index)).digest()
 
-    def read_hashes(self, file_index: int) -> bytes:
-        """Return the hashes of all blocks of one file."""
+    def read_hashes(self, file_index: int, block_count: int | None = None) -> bytes:
+        """Return the hashes of the first `block_count` blocks of one file, by default of all."""
         start, stop = (
             len(_MAGIC) + block * _HASH_BYTES
             for block in self._first_blocks[file_index : file_index + 2]
         )
-        return self._read_table(start, stop)
+        return self._read_table(start, start + block_count * _HASH_BYTES if block_count else stop)
 
     def remove_query_strings(self) -> None:
         """Version 0.1.0 stored the query string of a URL, with its credentials, in the file's name.

@@ -28,18 +28,17 @@ from burstmesh.data.chat_files import (
     count_conversations,
     count_stop_ids,
     encode_chat_files,
-    find_conversation_ends,
     list_final_ids,
     list_inner_ids,
 )
 from burstmesh.data.chat_renderer import ChatRenderer
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
+from burstmesh.data.held_out import HeldOutSplit
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
     PassageReader,
-    Tokens,
     encode_batches,
     hash_batch,
     hash_to_hex,
@@ -60,6 +59,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
 )
 from burstmesh.data.progress import show_progress
+from burstmesh.data.repeated_text import sample_keys
 from burstmesh.data.text import get_file_format
 from burstmesh.data.tokenizer import (
     PassageEncoder,
@@ -81,7 +81,8 @@ def prepare_corpus(
 ) -> PrepareState:
     """Write train-*.npy, held-out-*.npy and tokenizer.json to `directory`, or finish doing so."""
     files = [dataclasses.replace(file, accepts_any_version=True) for file in files]
-    return _PrepareJob(files, directory, options, skips_malformed, has_legacy_listing).run()
+    output = OutputDirectory(files, directory, options, skips_malformed, compares_inputs=True)
+    return _PrepareJob(output, options, skips_malformed, has_legacy_listing).run()
 
 
 def prepare_share(
@@ -93,8 +94,9 @@ def prepare_share(
     has_legacy_listing: bool = False,
 ) -> PrepareState | PendingShares:
     """Tokenize one share. The job that finishes last writes what `prepare_corpus` writes."""
-    job = _PrepareJob(files, directory, options, skips_malformed, has_legacy_listing)
-    return job.run_share(share)
+    # No array finishes without its first share, so only that job opens all inputs.
+    output = OutputDirectory(files, directory, options, skips_malformed, share.number == 1)
+    return _PrepareJob(output, options, skips_malformed, has_legacy_listing).run_share(share)
 
 
 def check_distinct_inputs(files: Sequence[File]) -> None:
@@ -107,14 +109,13 @@ def check_distinct_inputs(files: Sequence[File]) -> None:
 class _PrepareJob:
     def __init__(
         self,
-        files: Sequence[File],
-        directory: Path,
+        output: OutputDirectory,
         options: PrepareOptions,
         skips_malformed: bool,
         has_legacy_listing: bool,
     ) -> None:
         self._options, self._skips_malformed = options, skips_malformed
-        self._output = output = OutputDirectory(files, directory, options, skips_malformed)
+        self._output, directory = output, output.path
         self._state = state = output.state
         state.has_legacy_listing = has_legacy_listing
         tokenizer = parse_tokenizer(output.tokenizer_content, str(directory / TOKENIZER_FILE_NAME))
@@ -151,6 +152,8 @@ class _PrepareJob:
         self._encoder = self._get_encoder(len(state.groups))
         state.eos_token, state.eos_id = self._encoder.eos_token, self._encoder.eos_id
         state.vocab_size = self._encoder.vocab_size
+        separator_id = None if self._chat_encoder else state.eos_id
+        self._split = HeldOutSplit(options.held_out_fraction, separator_id)
 
     def _record_chat_format(self, chat_format: ChatFormat) -> None:
         """Store `chat_format` with the stop tokens of the parts, if those were rendered with it."""
@@ -363,7 +366,9 @@ class _PrepareJob:
         """Return the version that began a group, and at least 3."""
         if group_index < self._state.legacy_group_count:
             return 3
-        return 4 if group_index < self._state.version_4_group_count else STATE_VERSION
+        if group_index < self._state.version_4_group_count:
+            return 4
+        return 5 if group_index < self._state.version_5_group_count else STATE_VERSION
 
     def _build_parts(
         self, index: int, group_index: int, batches: Iterable[EncodedText]
@@ -371,7 +376,7 @@ class _PrepareJob:
         """Yield the parts from `index` on, each with the contents of its files by name."""
         split_batches, token_count = [], 0
         for batch in batches:
-            split = self._find_split(batch.tokens)
+            split = self._split.find_tail(batch.tokens)
             split_batches.append((batch, split))
             token_count += split
             if token_count >= PART_TOKENS:
@@ -379,29 +384,6 @@ class _PrepareJob:
                 index, split_batches, token_count = index + 1, [], 0
         if split_batches:
             yield self._build_part(index, group_index, split_batches)
-
-    def _find_split(self, tokens: Tokens) -> int:
-        """Return the index at which a batch's held-out tail starts.
-
-        That is a document's start if one is near, and always the start of a conversation.
-        """
-        held_out_count = round(len(tokens) * self._options.held_out_fraction)
-        target = len(tokens) - held_out_count
-        if self._chat_encoder:
-            distances = find_conversation_ends(tokens) - target
-        else:
-            distances = np.flatnonzero(tokens == self._encoder.eos_id) + 1 - target
-            distances = distances[np.abs(distances) <= held_out_count // 2]
-        return target + int(min(distances, key=abs, default=0))
-
-    def _add_separators(self, head: Tokens, tail: Tokens) -> tuple[Tokens, Tokens]:
-        """End the pieces of a divided document, where another one may follow them in their file."""
-        separator = np.array([self._encoder.eos_id], head.dtype)
-        if len(head) and head[-1] != separator and separator in tail:
-            head = np.append(head, separator)
-        if len(tail) and tail[-1] != separator:
-            tail = np.append(tail, separator)
-        return head, tail
 
     def _count_inner_separators(self, batch: EncodedText, group_index: int) -> int:
         """In a plain text file, a separator that is kept is meant to divide the documents."""
@@ -425,9 +407,17 @@ class _PrepareJob:
     def _build_part(
         self, index: int, group_index: int, split_batches: list[tuple[EncodedText, int]]
     ) -> tuple[Part, dict[str, bytes]]:
-        pieces = [(batch.tokens[:split], batch.tokens[split:]) for batch, split in split_batches]
-        if not self._chat_encoder and self._get_version(group_index) > 4:
-            pieces = [self._add_separators(head, tail) for head, tail in pieces]
+        batches, version = [batch for batch, _ in split_batches], self._get_version(group_index)
+        earlier_parts, overrides = self._state.parts[:index], dict[int, float]()
+        has_open_document = bool(index) and earlier_parts[-1].ends_within_document
+        if version > 5:
+            overrides = {} if index else self._split.compute_overrides(batches)
+            applied = earlier_parts[0].held_out_overrides if index else overrides
+            pieces = [item for batch in batches for item in self._split.list_pieces(batch, applied)]
+        else:
+            pieces = [(b.tokens[:split], b.tokens[split:]) for b, split in split_batches]
+        if not self._chat_encoder and version > 4:
+            pieces = self._split.add_separators(pieces, has_open_document)
         training, held_out = map(np.concatenate, zip(*pieces, strict=True))
         contents: dict[str, bytes] = {}
         conversation_counts = Counter[int]()
@@ -439,7 +429,8 @@ class _PrepareJob:
             elif len(tokens):
                 np.save(stream := io.BytesIO(), tokens)
                 contents[name] = stream.getvalue()
-        batches = [batch for batch, _ in split_batches]
+        if len(training) and version > 5 and not self._chat_encoder:
+            has_open_document = bool(training[-1] != self._encoder.eos_id)
         chats = np.concatenate([training, held_out]) if self._chat_encoder else None
         special_ids = [self._encoder.eos_id, *self._tokenizer.get_added_tokens_decoder()]
         part = Part(
@@ -458,5 +449,8 @@ class _PrepareJob:
             inner_separator_count=sum(
                 self._count_inner_separators(b, group_index) for b in batches
             ),
+            ends_within_document=has_open_document,
+            held_out_overrides=overrides,
+            sampled_key_counts=sample_keys(batches, earlier_parts),
         )
         return part, contents

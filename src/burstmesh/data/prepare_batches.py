@@ -1,7 +1,7 @@
 """Passages, read from the inputs of `prepare` and grouped into batches by their length alone."""
 
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -21,6 +21,8 @@ Tokens: TypeAlias = NDArray[np.unsignedinteger]
 Batch: TypeAlias = list[Passage]
 
 BATCH_CHARACTERS = 2**20
+KEY_LIMIT = 2**53
+"""Any parser of JSON keeps smaller integers exact."""
 _DIGEST_BYTES = 16
 _PASSAGE_DTYPE = np.dtype(
     [
@@ -41,6 +43,11 @@ class EncodedText(NamedTuple):
     def compute_hash(self) -> bytes:
         """Equals `hash_batch` of the text."""
         return blake3(self.passages["digest"].tobytes()).digest()
+
+    def compute_keys(self) -> NDArray[np.int64]:
+        """Return the hash of each passage as an integer below KEY_LIMIT."""
+        words: NDArray[np.int64] = np.frombuffer(self.passages["digest"].tobytes(), "<i8")
+        return words[::2] & (KEY_LIMIT - 1)
 
 
 class PassageReader:
@@ -72,7 +79,7 @@ class PassageReader:
 
     def read_file(
         self, file: File, byte_range: range | None, is_counted: bool
-    ) -> Iterator[Passage]:
+    ) -> Generator[Passage, None, None]:
         """Without `is_counted`, another reader reports the skipped records of this text."""
         skipped_count, first_reason = 0, ""
 

@@ -15,7 +15,7 @@ from burstmesh.data.files import (
     list_matches,
     report_errors,
 )
-from burstmesh.data.listing_checks import check_http_listing, check_matches
+from burstmesh.data.listing_checks import check_http_listing, check_matches, check_text_side_files
 from burstmesh.data.prepare_state import (
     STATE_FILE_NAME,
     PrepareState,
@@ -23,6 +23,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
     parse_prepare_state,
 )
+from burstmesh.data.text import TextFormat
 from burstmesh.errors import InputError
 
 
@@ -32,7 +33,9 @@ class InputListing(NamedTuple):
     """Whether `files` is the listing of earlier releases, and the current one differs from it."""
 
 
-def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListing:
+def list_inputs(
+    arguments: Sequence[str], output_directory: Path, text_format: TextFormat | None = None
+) -> InputListing:
     """A corpus keeps the listing rules that it began with, so a repeated command adds no input."""
     patterns = [f"{glob.escape(item)}/**" if os.path.isdir(item) else item for item in arguments]
     matches = list_matches(patterns, expands_directories=True)
@@ -48,7 +51,10 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
         return identify_input(file) not in recorded
 
     if count_legacy_groups(state, output_directory) <= len(groups):
-        is_version_4_group = count_legacy_groups(state, output_directory, version=4) > len(groups)
+        is_version_4_group, is_version_5_group = (
+            count_legacy_groups(state, output_directory, version) > len(groups)
+            for version in (4, 5)
+        )
         for pattern, pattern_files in zip(patterns, matches, strict=True):
             check_matches(
                 pattern,
@@ -57,6 +63,8 @@ def list_inputs(arguments: Sequence[str], output_directory: Path) -> InputListin
                 allows_dangling_links=is_version_4_group,
                 allows_cards=is_version_4_group,
             )
+            if not is_version_5_group:
+                check_text_side_files(pattern, pattern_files, is_new, text_format)
     elif groups or not (state and state.is_complete):  # Finished text reveals an omitted file.
         for pattern, pattern_files in zip(patterns, matches, strict=True):
             check_http_listing(pattern, list(filter(is_new, pattern_files)))

@@ -26,6 +26,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
     parse_prepare_state,
 )
+from burstmesh.data.repeated_text import check_distinct_texts
 from burstmesh.data.staged_files import get_staging_path, link_if_absent, remove_staged_files
 from burstmesh.data.text import DEFAULT_FIELD, check_text_options
 from burstmesh.data.tokenizer import (
@@ -61,12 +62,19 @@ class OutputDirectory:
     """
 
     def __init__(
-        self, files: Sequence[File], directory: Path, options: PrepareOptions, skips_malformed: bool
+        self,
+        files: Sequence[File],
+        directory: Path,
+        options: PrepareOptions,
+        skips_malformed: bool,
+        compares_inputs: bool,
     ) -> None:
         self.path, self._options, self._skips_malformed = directory, options, skips_malformed
         # An input directory may contain the output directory.
         outputs = {os.path.realpath(path) for path in _list_outputs(directory, _OUTPUT_PATTERNS)}
-        self.files = [file for file in files if os.path.realpath(file.location) not in outputs]
+        self.files = [
+            f for f in files if not outputs or os.path.realpath(f.location) not in outputs
+        ]
         for file in self.files:
             check_text_options(file, options.field, options.format)
         self._ambiguous_name = ""
@@ -75,6 +83,12 @@ class OutputDirectory:
         """The state file as this command last read or wrote it."""
         self.state = self.load_state()
         self.finished_files, self.new_files = self._match_inputs()
+        if self.new_files and compares_inputs:
+            # Inputs that an earlier release began are only warned of, so that its work is kept.
+            if self.state.version_5_group_count > len(self.state.groups):
+                options = msgspec.structs.replace(options, allow_duplicates=True)
+            finished_files = [file for files in self.finished_files for file in files]
+            check_distinct_texts(finished_files, self.new_files, options)
         self.tokenizer_content = self._load_or_create_tokenizer()
 
     def check_outputs(self) -> None:
@@ -134,32 +148,30 @@ class OutputDirectory:
         if (content := self._read_file(STATE_FILE_NAME)) is None:
             if existing_paths and not has_shares:
                 raise InputError(f"{existing_paths[0]} already exists; choose another --output")
-            return PrepareState(
-                options=self._options,
-                legacy_group_count=count_legacy_groups(None, self.path),
-                version_4_group_count=count_legacy_groups(None, self.path, version=4),
-            )
+            return self._raise_version(PrepareState(options=self._options), None)
         saved = parse_prepare_state(content, str(self.path / STATE_FILE_NAME))
         saved_options, options = (
-            msgspec.structs.asdict(item) | {"field": item.field or DEFAULT_FIELD}
+            item.get_settings() | {"field": item.field or DEFAULT_FIELD}
             for item in (saved.options, self._options)
         )
         differences = [
             _format_option(name, value)
             for name, value in saved_options.items()
-            if value != options[name] and name not in ("allow_unknown", "allow_omitted")
+            if value != options[name]
         ]
         if differences:
             raise self.describe_conflict(", ".join(differences))
         # Version 1 has no hashes, so its text is tokenized again and compared with its files.
         if saved.version == 1:
-            return PrepareState(
-                options=self._options, legacy_group_count=1, version_4_group_count=1
-            )
-        saved.legacy_group_count = count_legacy_groups(saved, self.path)
-        saved.version_4_group_count = count_legacy_groups(saved, self.path, version=4)
-        saved.version = STATE_VERSION
-        return saved
+            saved = PrepareState(version=1, options=self._options)
+        return self._raise_version(saved, saved)
+
+    def _raise_version(self, state: PrepareState, saved: PrepareState | None) -> PrepareState:
+        state.legacy_group_count, state.version_4_group_count, state.version_5_group_count = [
+            count_legacy_groups(saved, self.path, version) for version in (3, 4, 5)
+        ]
+        state.version = STATE_VERSION
+        return state
 
     def _load_or_create_tokenizer(self) -> bytes:
         """Return the content of the output's tokenizer.json, after checking it and its source."""

@@ -93,8 +93,7 @@ class ShareStore:
         encoding = (_FORMAT_VERSION, tokenizer_hash, eos_token, options.keep_special_tokens)
         self._encoding_key = msgspec.msgpack.encode(encoding)
         inputs = [(os.fsencode(file.name), file.size, file.revision) for file in files]
-        settings = msgspec.structs.asdict(options)
-        del settings["allow_unknown"], settings["allow_omitted"]
+        settings = options.get_settings()
         del settings["chat_template"]  # `tokenizer_hash` covers it.
         plan_hash = hash_to_hex(msgspec.msgpack.encode((encoding, settings, inputs, total)))
         # An array has no state until its last job, so the names show which release began it.

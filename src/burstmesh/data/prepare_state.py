@@ -19,9 +19,9 @@ from burstmesh.data.tokenizer import parse_tokenizer, select_separator
 from burstmesh.errors import InputError
 
 STATE_FILE_NAME = "prepare.json"
-STATE_VERSION = 5
+STATE_VERSION = 6
 TOKEN_FILE_NAME = re.compile(r"(train|held-out)-\d{6}\.npy")
-_SHARE_NAMES = {3: re.compile(r"[0-9a-f]{32}"), 4: re.compile(r"(v4-)?[0-9a-f]{32}")}
+_SHARE_NAMES = {version: re.compile(rf"(v[0-{version}]-)?[0-9a-f]{{32}}") for version in (3, 4, 5)}
 """By the last version that wrote them."""
 _INPUT_SAMPLE_BYTES = 2**14
 
@@ -42,6 +42,11 @@ class PrepareOptions(msgspec.Struct, frozen=True, kw_only=True):
     """It only lifts a refusal, so a resumed command may change it."""
     allow_omitted: tuple[str, ...] = ()
     """The message fields that the chat template may omit. It too only lifts a refusal."""
+    allow_duplicates: bool = False
+
+    def get_settings(self) -> dict[str, object]:
+        """Return the options that can change the output."""
+        return {k: v for k, v in msgspec.structs.asdict(self).items() if not k.startswith("allow_")}
 
     def resolve_tokenizer(self) -> str | None:
         """Return an absolute path or a Hugging Face name. The option is stored as it was given."""
@@ -96,6 +101,12 @@ class Part(msgspec.Struct, frozen=True):
     """How often a record that keeps its special tokens has the separator between two texts."""
     has_version_4_checks: bool = False
     """Whether it lacks the chats that version 4 skipped. That version does not state it."""
+    ends_within_document: bool = False
+    """Whether the last training token up to this part is no separator."""
+    held_out_overrides: dict[int, float] = {}
+    """In the first part: by a passage's key, its held-out share, if that key selects another."""
+    sampled_key_counts: dict[int, int] = {}
+    """How often the part has each of the smallest keys up to it. They show repeated passages."""
 
 
 class InputGroup(msgspec.Struct, frozen=True):
@@ -124,6 +135,8 @@ class PrepareState(msgspec.Struct, kw_only=True):
     """The number of groups that earlier releases began. They keep those releases' tokens."""
     version_4_group_count: int = 0
     """The number of groups that versions up to 4 began. Their held-out split adds no separators."""
+    version_5_group_count: int = 0
+    """The same for versions up to 5, which hold out the tail of every batch."""
     eos_token: str | None = None
     """The separator that follows each document."""
     eos_id: int | None = None
@@ -195,7 +208,8 @@ def get_shares_name(group_index: int) -> str:
 def count_legacy_groups(state: PrepareState | None, directory: Path, version: int = 3) -> int:
     """Return the number of groups that versions up to `version` began in `directory`."""
     if state and state.version > version:
-        return state.legacy_group_count if version == 3 else state.version_4_group_count
+        counts = state.legacy_group_count, state.version_4_group_count, state.version_5_group_count
+        return counts[version - 3]
     if state and not (state.is_complete and state.groups):
         return len(state.groups) + 1
     finished_count = len(state.groups) if state else 0

@@ -19,7 +19,13 @@ from burstmesh.config.locations import is_url
 from burstmesh.config.run import RunConfig
 from burstmesh.data.constant_runs import check_constant_runs
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
-from burstmesh.data.formats import MASK_SUFFIX, check_bare_file, check_empty_file, list_token_files
+from burstmesh.data.formats import (
+    MASK_SUFFIX,
+    TokenArray,
+    check_bare_file,
+    check_empty_file,
+    list_token_files,
+)
 from burstmesh.data.manifest import (
     BLOCK_TOKENS,
     Manifest,
@@ -125,6 +131,18 @@ class TokenStream:
             for index, entry in enumerate(self._entries, self._first_file_index)
         ]
 
+    def hash_first_blocks(self) -> list[bytes | None]:
+        """Return None for a file without a whole block."""
+        return [
+            self._manifest.read_hashes(index, 1)
+            if entry.array.token_count >= BLOCK_TOKENS
+            else None
+            for index, entry in enumerate(self._entries, self._first_file_index)
+        ]
+
+    def list_arrays(self) -> list[TokenArray]:
+        return [entry.array for entry in self._entries]
+
     def check_headers(self, context_length: int) -> None:
         """Refuse files that are unfinished or contradict their format, and a legacy listing.
 
@@ -138,6 +156,8 @@ class TokenStream:
             )
         token_suffixes = {os.path.splitext(e.name)[1] for e in self._entries if e.size}
 
+        max_token = max(entry.max_token for entry in self._entries)
+
         def check_file(index: int) -> None:
             if (array := self._entries[index].array).format == "bare":
                 check_bare_file(self.files[index], array, self._vocab_size)
@@ -145,6 +165,14 @@ class TokenStream:
                 check_empty_file(self.files[index], token_suffixes)
             hashes = self._manifest.read_hashes(self._first_file_index + index)
             check_constant_runs(self.files[index], self._entries[index], hashes, context_length)
+            if (
+                array.token_count > context_length
+                and self._entries[index].max_token <= 1 < max_token
+            ):
+                raise InputError(
+                    f"{self.files[index].location} holds only 0 and 1, so it is a mask and not a "
+                    f"token file; move it, or use patterns in {self._key} that omit it"
+                )
 
         list(map_in_threads(check_file, range(len(self.files)), REQUEST_CONCURRENCY))
         self._masks.check_new_stream()

@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 _MAX_LISTED_PARTS = 20
 _MAX_LISTED_LENGTHS = 8
+_MIN_REPORTED_REPEATED_SHARE = 0.05
 
 app = typer.Typer()
 
@@ -79,6 +80,9 @@ def prepare_text(
         list[str] | None,
         typer.Option(metavar="FIELD", help="Let the chat template omit this field of a message."),
     ] = None,
+    allow_duplicates: Annotated[
+        bool, typer.Option("--allow-duplicates", help="Accept inputs that have the same text.")
+    ] = False,
     part: Annotated[
         str | None,
         typer.Option(metavar="I/N", help="Be one of N jobs that share the output directory."),
@@ -109,7 +113,9 @@ def prepare_text(
     if math.isnan(held_out_fraction):
         raise InputError("--held-out-fraction is not a number")
     share = None if part is None else Share(*_parse_part(part))
-    files, is_legacy = list_inputs(inputs, output) if inputs else InputListing(list_sample_files())
+    files, is_legacy = (
+        list_inputs(inputs, output, text_format) if inputs else InputListing(list_sample_files())
+    )
     if not sample:
         check_distinct_inputs(files)
     options = PrepareOptions(
@@ -123,6 +129,7 @@ def prepare_text(
         chat_template=chat_template,
         allow_unknown=allow_unknown,
         allow_omitted=tuple(allow_omitted or ()),
+        allow_duplicates=allow_duplicates,
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
@@ -172,8 +179,16 @@ def _print_pending_shares(pending: "PendingShares") -> None:
 
 
 def _print_notes(state: "PrepareState") -> None:
+    from burstmesh.data.repeated_text import estimate_repeated_share
+
     if skipped_count := sum(group.skipped_record_count for group in state.groups):
         print(f"warning: skipped {skipped_count:,} malformed records", file=sys.stderr)
+    if (share := estimate_repeated_share(state.parts)) >= _MIN_REPORTED_REPEATED_SHARE:
+        print(
+            f"warning: about {share:.0%} of the documents repeat an earlier one, so an epoch "
+            "trains on them repeatedly; unless that is intended, look for copies among the inputs",
+            file=sys.stderr,
+        )
     spelled_count = sum(part.spelled_token_count for part in state.parts)
     if spelled_count and not state.options.keep_special_tokens:
         print(

@@ -1,0 +1,96 @@
+"""Detection of text that the inputs of `prepare` hold more than once."""
+
+import sys
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import closing
+
+import numpy as np
+from blake3 import blake3
+
+from burstmesh.data.files import REQUEST_CONCURRENCY, File
+from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.prepare_batches import EncodedText, PassageReader
+from burstmesh.data.prepare_state import Part, PrepareOptions
+from burstmesh.errors import InputError, UnavailableError
+
+_PREFIX_LENGTHS = (64, 2**17)
+"""In bytes of text without white space. Only files that agree in one are compared in the next."""
+_MAX_TOLERATED_BYTES = 2**16
+_MAX_TOLERATED_SHARE = 0.01
+"""Small copies, such as the license files of source code, only draw a warning."""
+_SAMPLE_SIZE = 256
+
+
+def check_distinct_texts(
+    finished_files: Sequence[File], new_files: Sequence[File], options: PrepareOptions
+) -> None:
+    """Refuse new inputs that begin with the text of another, whatever their formats."""
+    reader, files = PassageReader(options, skips_malformed=True), [*finished_files, *new_files]
+    is_remote = any(file.filesystem for file in files)
+
+    def hash_prefix(index: int) -> bytes | None:
+        prefix = bytearray()
+        try:
+            with closing(reader.read_file(files[index], None, is_counted=False)) as passages:
+                while len(prefix) < length and (passage := next(passages, None)):
+                    prefix += passage.text.encode().translate(None, b" \t\r\n")
+        except UnavailableError:
+            raise
+        except InputError:  # The job that tokenizes the file reports it.
+            return None
+        return blake3(prefix[:length]).digest(16) if prefix else None
+
+    groups = [list(range(len(files)))] if len(files) > 1 else []
+    for length in _PREFIX_LENGTHS:  # noqa: B007
+        indices = sorted(index for group in groups for index in group)
+        keys = (
+            map_in_threads(hash_prefix, indices, REQUEST_CONCURRENCY // 4)
+            if is_remote
+            else map(hash_prefix, indices)
+        )
+        indices_by_key: dict[bytes | None, list[int]] = {}
+        for index, key in zip(indices, keys, strict=True):
+            indices_by_key.setdefault(key, []).append(index)
+        groups = [
+            group
+            for key, group in indices_by_key.items()
+            if key and len(group) > 1 and group[-1] >= len(finished_files)
+        ]
+    pairs = [(files[g[0]], files[i]) for g in groups for i in g[1:] if i >= len(finished_files)]
+    if not pairs:
+        return
+    original, copy = max(pairs, key=lambda pair: pair[1].size)
+    others = f", and {len(pairs) - 1:,} more inputs are such copies" if len(pairs) > 1 else ""
+    message = f"{copy.location} repeats the text of {original.location}{others}"
+    sizes = [max(file.size for file in pair) for pair in pairs]
+    is_small = sum(sizes) <= _MAX_TOLERATED_SHARE * sum(file.size for file in files)
+    if not (options.allow_duplicates or (is_small and max(sizes) <= _MAX_TOLERATED_BYTES)):
+        raise InputError(
+            f"{message}; move the copies or use patterns that omit them, or set --allow-duplicates "
+            "to train on that text repeatedly"
+        )
+    print(f"warning: {message}", file=sys.stderr)
+
+
+def sample_keys(batches: Iterable[EncodedText], earlier_parts: Sequence[Part]) -> dict[int, int]:
+    """Return `Part.sampled_key_counts`."""
+    all_keys = np.concatenate([batch.compute_keys() for batch in batches])
+    keys, counts = (
+        item[:_SAMPLE_SIZE].tolist() for item in np.unique(all_keys, return_counts=True)
+    )
+    limit = sorted({*keys, *_merge_samples(earlier_parts)})[:_SAMPLE_SIZE][-1]
+    return {key: count for key, count in zip(keys, counts, strict=True) if key <= limit}
+
+
+def estimate_repeated_share(parts: Sequence[Part]) -> float:
+    """Return the share of the passages that equal an earlier one."""
+    counts = _merge_samples(parts)
+    return 1 - len(counts) / sum(counts.values()) if counts else 0.0
+
+
+def _merge_samples(parts: Sequence[Part]) -> dict[int, int]:
+    counts = Counter[int]()
+    for part in parts:
+        counts.update(part.sampled_key_counts)
+    return dict(sorted(counts.items())[:_SAMPLE_SIZE])
