@@ -3,7 +3,7 @@
 import glob
 import io
 import os
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeAlias
@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from burstmesh.config.locations import check_url, is_url
 from burstmesh.data.local_glob import expand_pattern
-from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.parallel import ResultT, map_in_threads
 from burstmesh.data.remote import REQUEST_CONCURRENCY as REQUEST_CONCURRENCY
 from burstmesh.data.remote import (
     describe_error,
@@ -252,6 +252,13 @@ def list_matches(
             hint = f"; it is a directory, so use {pattern}/*" if os.path.isdir(pattern) else ""
             raise NoMatchError(f"no file matches {pattern}{hint}")
     return matches
+
+
+def map_files(function: Callable[[File], ResultT], files: Sequence[File]) -> Iterator[ResultT]:
+    """Overlap the requests for remote files. Short local reads are faster without threads."""
+    if any(file.filesystem for file in files):
+        return map_in_threads(function, files, REQUEST_CONCURRENCY)
+    return map(function, files)
 
 
 def get_file_identity(file: File) -> Hashable:

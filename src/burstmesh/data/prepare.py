@@ -32,9 +32,13 @@ from burstmesh.data.chat_files import (
     list_inner_ids,
 )
 from burstmesh.data.chat_renderer import ChatRenderer
-from burstmesh.data.files import REQUEST_CONCURRENCY, File, find_duplicate, get_file_identity
+from burstmesh.data.files import (
+    File,
+    find_duplicate,
+    get_file_identity,
+    map_files,
+)
 from burstmesh.data.held_out import HeldOutSplit
-from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.prepare_batches import (
     Batch,
     EncodedText,
@@ -288,7 +292,7 @@ class _PrepareJob:
         return self._finish_group(skipped_record_count, sample_hashes)
 
     def _hash_new_inputs(self) -> list[str]:
-        return list(map_in_threads(hash_input_sample, self._output.new_files, REQUEST_CONCURRENCY))
+        return list(map_files(hash_input_sample, self._output.new_files))
 
     def _finish_group(self, skipped_record_count: int, sample_hashes: list[str]) -> PrepareState:
         state = self._state

@@ -4,12 +4,12 @@ import sys
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import closing
+from functools import partial
 
 import numpy as np
 from blake3 import blake3
 
-from burstmesh.data.files import REQUEST_CONCURRENCY, File
-from burstmesh.data.parallel import map_in_threads
+from burstmesh.data.files import File, map_files
 from burstmesh.data.prepare_batches import EncodedText, PassageReader
 from burstmesh.data.prepare_state import Part, PrepareOptions
 from burstmesh.errors import InputError, UnavailableError
@@ -27,12 +27,11 @@ def check_distinct_texts(
 ) -> None:
     """Refuse new inputs that begin with the text of another, whatever their formats."""
     reader, files = PassageReader(options, skips_malformed=True), [*finished_files, *new_files]
-    is_remote = any(file.filesystem for file in files)
 
-    def hash_prefix(index: int) -> bytes | None:
+    def hash_prefix(length: int, file: File) -> bytes | None:
         prefix = bytearray()
         try:
-            with closing(reader.read_file(files[index], None, is_counted=False)) as passages:
+            with closing(reader.read_file(file, None, is_counted=False)) as passages:
                 while len(prefix) < length and (passage := next(passages, None)):
                     prefix += passage.text.encode().translate(None, b" \t\r\n")
         except UnavailableError:
@@ -42,13 +41,9 @@ def check_distinct_texts(
         return blake3(prefix[:length]).digest(16) if prefix else None
 
     groups = [list(range(len(files)))] if len(files) > 1 else []
-    for length in _PREFIX_LENGTHS:  # noqa: B007
+    for length in _PREFIX_LENGTHS:
         indices = sorted(index for group in groups for index in group)
-        keys = (
-            map_in_threads(hash_prefix, indices, REQUEST_CONCURRENCY // 4)
-            if is_remote
-            else map(hash_prefix, indices)
-        )
+        keys = map_files(partial(hash_prefix, length), [files[index] for index in indices])
         indices_by_key: dict[bytes | None, list[int]] = {}
         for index, key in zip(indices, keys, strict=True):
             indices_by_key.setdefault(key, []).append(index)

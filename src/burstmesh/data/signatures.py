@@ -31,10 +31,11 @@ _SIGNATURES = {
     "an image": rb"\x89PNG\r\n|GIF8[79]a|\xff\xd8\xff[\xe0\xe1]..(?:JFIF|Exif)",
     "a Git LFS pointer": rb"version https://git-lfs\.github\.com/spec/",
     "a git-annex pointer": rb"/annex/objects/",
-    "HTML": rb"(?i)\s*(?:<!doctype html|<html[\s>])",
+    "HTML": rb"\s*(?i:<!doctype html|<html[\s>])",
     "an object store's error page": rb"<\?xml[^>]*>\s*<Error>",
     "JSON": rb'\s*(?:\[\s*)?\{\s*"[^"\x00-\x1f]+"\s*:',
 }
+_ANY_SIGNATURE = re.compile(b"|".join(b"(%s)" % item for item in _SIGNATURES.values()), re.DOTALL)
 _SUFFIXES = {
     "a table": (".csv", ".tsv"),
     "a MosaicML shard": (".mds",),
@@ -51,9 +52,8 @@ _MIN_LENGTH = 256
 def identify_foreign_format(name: str, sample: bytes) -> str | None:
     """Describe the file `name`, which starts with `sample`, if it has a well-known format."""
     sample = sample.removeprefix("\ufeff".encode())
-    for description, pattern in _SIGNATURES.items():
-        if re.match(pattern, sample, re.DOTALL):
-            return description
+    if match := _ANY_SIGNATURE.match(sample):
+        return list(_SIGNATURES)[(match.lastindex or 0) - 1]
     return next((key for key, ends in _SUFFIXES.items() if name.lower().endswith(ends)), None)
 
 
