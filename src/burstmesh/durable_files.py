@@ -19,13 +19,15 @@ def write_atomically(path: Path, mode: int = 0o666) -> Iterator[IO[bytes]]:
     """Yield a stream whose content replaces `path` once it is complete. The umask masks `mode`."""
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
     create_directories(path.parent)
-    with _report_os_errors(path):
+    with _report_os_errors(path, "write"):
         try:
             with open(temporary_path, "wb", opener=partial(os.open, mode=mode)) as stream:
                 yield stream
                 stream.flush()
-                os.fsync(stream.fileno())
-            temporary_path.replace(path)
+                with _report_os_errors(path, "fsync"):
+                    os.fsync(stream.fileno())
+            with _report_os_errors(path, "rename"):
+                temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)
     sync_path(path.parent)
@@ -53,14 +55,14 @@ def add_read_permissions(file: Path | int) -> None:
 
 def remove_file(path: Path) -> None:
     """Remove `path` if it exists."""
-    with _report_os_errors(path):
+    with _report_os_errors(path, "unlink"):
         path.unlink(missing_ok=True)
     sync_path(path.parent)
 
 
 def create_directories(path: Path, mode: int = 0o777) -> None:
     """Create `path` with `mode` if it is missing, and its missing parents with the default mode."""
-    with _report_os_errors(path):
+    with _report_os_errors(path, "mkdir"):
         if path.is_dir():
             return
         create_directories(path.parent)
@@ -70,7 +72,7 @@ def create_directories(path: Path, mode: int = 0o777) -> None:
 
 def sync_path(path: Path) -> None:
     """Fsync a file's content, or a directory's entries."""
-    with _report_os_errors(path):
+    with _report_os_errors(path, "fsync"):
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
@@ -88,8 +90,8 @@ def copy_directory_permissions(descriptor: int, directory_status: os.stat_result
 
 
 @contextmanager
-def _report_os_errors(path: Path) -> Iterator[None]:
+def _report_os_errors(path: Path, operation: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror or error}") from error
+        raise InputError(f"{path}: {error.strerror or error} (in {operation})") from error

@@ -175,7 +175,7 @@ def test_resumed_output_is_identical(
         ("a.txt", b"", "no text in .*a.txt"),
         ("a.jsonl", b'{"text": "a"}\n{"body": "b"}', r"line 2 has no field 'text'.*\['body'\]"),
         ("a.jsonl", b'{"text": 1}', "line 1: field 'text' is int"),
-        ("a.json", b'[{"text": "a"}]', "line 1: expected one JSON object a line"),
+        ("a.jsonl", b'[{"text": "a"}]', "line 1: expected one JSON object a line"),
         ("a.parquet", b"text", "a.parquet: .*Parquet"),
     ],
 )

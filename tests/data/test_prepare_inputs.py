@@ -113,7 +113,7 @@ def test_format_of_an_input(tmp_path, name, content, options, expected):
 @pytest.mark.parametrize(
     ("name", "content", "message"),
     [
-        ("a.csv", "id,text\n1,a\n", "a.csv is a table"),
+        ("a.csv", '{"text": "a"}\n', "a.csv is JSON, but its name says CSV"),
         ("a.jsonl", "<html><body>Not found", "a.jsonl is HTML, but its name says JSON Lines"),
         ("a.txt", "word " * 100_000 + "\0", "a.txt contains NUL bytes"),
     ],
@@ -130,7 +130,7 @@ def test_input_of_another_format_is_refused(tmp_path, name, content, message):
     [
         (["--field", "body"], "--field body has no effect on texts/a.txt"),
         (["--eos-token", ""], "--eos-token is empty"),
-        (["--format", "csv"], "'csv' is not one of"),
+        (["--format", "xml"], "'xml' is not one of"),
         (["--held-out-fraction", "nan"], "--held-out-fraction"),
         (["texts/a.txt"], "texts/a.txt is listed twice;"),
         (["link.txt"], "texts/a.txt is listed twice, also as link.txt"),

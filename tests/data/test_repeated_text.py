@@ -153,6 +153,7 @@ def test_unfinished_corpus_of_c352daf4_gets_the_tokens_of_that_release(monkeypat
     [
         *(("a.jsonl", f"a.jsonl{s}") for s in (".idx", ".idx.info", ".md5", ":Zone.Identifier")),
         *(("a.parquet", name) for name in ("logs/task_00000.log", "dataset.yaml", "md5sums.txt")),
+        *(("a.jsonl", name) for name in ("dataset_info.json", "state.json", "README.md")),
         *(("a.txt", name) for name in ("a.txt.sha256", "SHA256SUMS", "a.txt.dvc", "desktop.ini")),
     ],
 )

@@ -67,7 +67,9 @@ def test_finished_corpus_keeps_its_files(name):
         np.concatenate([np.load(p) for p in sorted(Path(name).glob(pattern), reverse=True)])
         for pattern in ("*-000000.npy", "*-000001.npy")
     )
-    assert np.array_equal(added_ids, old_ids) == (name != "long")
+    assert np.array_equal(added_ids, old_ids)
+    # The added input is split by its hash, and the earlier one by position.
+    assert (files["train-000001.npy"] == files["train-000000.npy"]) == (name == "chats")
 
 
 @pytest.mark.parametrize("share", [None, Share(1, 1)])

@@ -123,7 +123,7 @@ class File:
         )
 
     def _check_current_version(self, reader: "_RangeReader") -> None:
-        with report_errors(self.location):
+        with report_errors(self.location, "stat"):
             current = _stat_file(self.location, self.filesystem, is_refresh=True)
             self.check_version(current, lambda: self.accepts_any_version and reader.verify_ranges())
 
@@ -138,7 +138,7 @@ class File:
             with open(self.location, "rb", buffering=0) as stream:
                 content = os.pread(stream.fileno(), length, offset)
         except OSError as error:
-            raise UnavailableError(f"{self.location}: {describe_error(error)}") from None
+            raise UnavailableError(f"{self.location}: {describe_error(error)} (in read)") from None
         if len(content) != length:
             raise UnavailableError(
                 f"{self.location} is truncated: got {len(content)} of {length} bytes at offset "
@@ -149,7 +149,7 @@ class File:
     def find_sibling(self, suffix: str, replaced_suffix: str = "") -> "File | None":
         """Return the file whose location has `suffix` instead of `replaced_suffix`, if any."""
         location = self.location.removesuffix(replaced_suffix) + suffix
-        with report_errors(location):
+        with report_errors(location, "stat"):
             try:
                 if not self.filesystem:
                     return _stat_file(location, None)
@@ -202,14 +202,15 @@ class _RangeReader(io.RawIOBase):
 
 
 @contextmanager
-def report_errors(location: str) -> Iterator[None]:
+def report_errors(location: str, operation: str = "") -> Iterator[None]:
     """Convert a failed access to InputError. Each fsspec backend has its own exception types."""
     try:
         yield
     except InputError:
         raise
     except Exception as error:
-        raise InputError(f"{location}: {describe_error(error)}") from None
+        suffix = f" (in {operation})" if operation and getattr(error, "strerror", None) else ""
+        raise InputError(f"{location}: {describe_error(error)}{suffix}") from None
 
 
 class NoMatchError(InputError):
@@ -265,7 +266,7 @@ def get_file_identity(file: File) -> Hashable:
     """Return a key that is equal for all paths and links to one file."""
     if file.filesystem:
         return file.location
-    with report_errors(file.location):
+    with report_errors(file.location, "stat"):
         status = os.stat(file.location)
     return status.st_dev, status.st_ino
 
@@ -343,7 +344,7 @@ def _match_url(
 
 
 def _stat_listed_file(location: str, filesystem: Any = None) -> File:
-    with report_errors(location):
+    with report_errors(location, "stat"):
         return _stat_file(location, filesystem)
 
 

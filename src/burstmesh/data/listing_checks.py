@@ -35,6 +35,9 @@ _UNDERSCORE_NAME = re.compile(r"^_[^=]*$")  # "_key=value" is a partition.
 _SYSTEM_NAME = re.compile(r"^(\._.*|\.DS_Store|Thumbs\.db|desktop\.ini)$|:Zone\.Identifier$")
 _CHECKSUM_NAME = re.compile(r"(?i)(^|\.)(md5|sha\d{1,3}|b[23]sum|checksum)(sum)?s?(\.txt)?$")
 _SIDE_SUFFIX = re.compile(r"\.(crc|sig|asc|idx|idx\.info|index|meta|metadata|lock|dvc|done)$")
+_METADATA_NAME = re.compile(
+    r"(^|[-_.])(info|infos|dict|state|stats|index|manifest|metadata|files|file_?list)\.json$"
+)
 _PROSE_NAME = re.compile(r"(?i)\.(txt|text|md|rst|tex|html?)(\.\w+)?$")
 # Megatron, NeMo, nanotron, OLMo and many scripts end the name of such an array with its content.
 _AUXILIARY_ARRAY_NAME = re.compile(
@@ -70,7 +73,7 @@ def check_matches(
     locations = {file.location for file in files}
     is_job_output = any(file.name == "_SUCCESS" for file in files)
     formats = {get_file_format(f, None) for f in files if f.size and not _CARD_NAME.match(f.name)}
-    is_data_set = "parquet" in formats or formats == {"jsonl"}
+    is_data_set = "parquet" in formats or (bool(formats) and "text" not in formats)
 
     check_names = partial(_check_names, pattern)
     for file in _list_selected_files(pattern, new_files):
@@ -91,10 +94,14 @@ def check_text_side_files(
     is_new: Callable[[File], bool],
     text_format: TextFormat | None,
 ) -> None:
-    """Refuse the matches of `pattern` that describe its data, and would be read as plain text."""
+    """Refuse the matches of `pattern` that describe its data, and could be read as data."""
     locations = {file.location for file in files}
     plain_files = [file for file in files if get_file_format(file, text_format) == "text"]
-    are_most_records = 2 * sum(f.size for f in plain_files) < sum(f.size for f in files)
+    total_bytes = sum(file.size for file in files)
+    are_most_records = 2 * sum(file.size for file in plain_files) < total_bytes
+    for file in _list_selected_files(pattern, filter(is_new, files)):
+        if 2 * file.size < total_bytes:
+            _check_names(pattern, file, [file.name], _METADATA_NAME, "a data set's metadata")
     for file in _list_selected_files(pattern, filter(is_new, plain_files)):
         _check_names(pattern, file, [file.name], _SYSTEM_NAME, "a file manager's metadata")
         _check_names(pattern, file, [file.name], _CHECKSUM_NAME, "a list of checksums")

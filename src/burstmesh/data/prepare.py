@@ -37,6 +37,7 @@ from burstmesh.data.files import (
     find_duplicate,
     get_file_identity,
     map_files,
+    report_errors,
 )
 from burstmesh.data.held_out import HeldOutSplit
 from burstmesh.data.prepare_batches import (
@@ -339,8 +340,9 @@ class _PrepareJob:
         batches = islice(batches, part.batch_count)
         paths = [self._output.path / name for name in part.file_hashes]
         for path in filter(Path.exists, paths):
-            if hash_to_hex(path.read_bytes()) != part.file_hashes[path.name]:
-                raise describe_modified_output(path)
+            with report_errors(str(path), "read"):
+                if hash_to_hex(path.read_bytes()) != part.file_hashes[path.name]:
+                    raise describe_modified_output(path)
         if all(map(Path.exists, paths)) and not is_outdated:
             batch_hashes = (hash_batch(batch, part.text_hash_version) for batch in batches)
             if hash_to_hex(b"".join(batch_hashes)) != part.text_hash:

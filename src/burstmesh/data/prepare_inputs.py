@@ -122,7 +122,7 @@ def _list_legacy_matches(pattern: str, current_matches: list[File]) -> list[File
 
 
 def _read_state(output_directory: Path) -> PrepareState | None:
-    with report_errors(str(path := output_directory / STATE_FILE_NAME)):
+    with report_errors(str(path := output_directory / STATE_FILE_NAME), "read"):
         return parse_prepare_state(path.read_bytes(), str(path)) if path.exists() else None
 
 

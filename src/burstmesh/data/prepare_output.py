@@ -252,7 +252,7 @@ class OutputDirectory:
             with self._stage_file(path, content) as staging_path:
                 is_created = not path.exists() and link_if_absent(staging_path, path)
                 if not is_created and not self._is_state_recorded():
-                    with report_errors(str(path)):
+                    with report_errors(str(path), "rename"):
                         staging_path.replace(path)
                     sync_path(self.path)
         except InputError:
@@ -287,7 +287,7 @@ class OutputDirectory:
                 staging_path.unlink()
 
     def _read_file(self, name: str) -> bytes | None:
-        with report_errors(str(path := self.path / name)):
+        with report_errors(str(path := self.path / name), "read"):
             return path.read_bytes() if path.exists() else None
 
     def describe_concurrent_command(self) -> InputError:

@@ -122,7 +122,7 @@ class ShareStore:
 
     def find_pending_shares(self) -> PendingShares:
         # An NFS client caches that a name is absent, but lists a directory again after writing it.
-        with report_errors(str(self._directory)):
+        with report_errors(str(self._directory), "listdir"):
             names = {name for name in os.listdir(self._directory) if name.endswith(".json")}
         numbers = [number for number, name in enumerate(self._index_names, 1) if name not in names]
         return PendingShares(numbers, len(names.difference(self._index_names)))
@@ -131,7 +131,7 @@ class ShareStore:
         """Return the chunks of all shares in order, and the number of skipped records."""
         indices = []
         for path in map(self._directory.joinpath, self._index_names):
-            with report_errors(str(path)):
+            with report_errors(str(path), "read"):
                 indices.append(msgspec.json.decode(path.read_bytes(), type=_ShareIndex))
         self._verify_ranges(indices)
         chunks = sorted((chunk, n) for n, index in enumerate(indices, 1) for chunk in index.chunks)
@@ -172,7 +172,11 @@ class ShareStore:
         path = self._directory / chunk.name
         try:
             # The archive has a checksum for each array.
-            with report_errors(str(path)), path.open("rb") as stream, np.load(stream) as arrays:
+            with (
+                report_errors(str(path), "read"),
+                path.open("rb") as stream,
+                np.load(stream) as arrays,
+            ):
                 return EncodedText(arrays["tokens"], arrays["passages"])
         except InputError as error:
             raise InputError(f"{error}; delete it, and run part {share_number} again") from None

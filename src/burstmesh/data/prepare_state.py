@@ -213,7 +213,7 @@ def count_legacy_groups(state: PrepareState | None, directory: Path, version: in
     if state and not (state.is_complete and state.groups):
         return len(state.groups) + 1
     finished_count = len(state.groups) if state else 0
-    with report_errors(str(path := directory / get_shares_name(finished_count))):
+    with report_errors(str(path := directory / get_shares_name(finished_count)), "listdir"):
         try:
             return finished_count + any(map(_SHARE_NAMES[version].match, os.listdir(path)))
         except (FileNotFoundError, NotADirectoryError):

@@ -27,7 +27,7 @@ def get_staging_path(path: Path) -> Path:
 
 def link_if_absent(staging_path: Path, path: Path) -> bool:
     """Give the staged file the name `path`, atomically. Return False if that name exists."""
-    with report_errors(str(path)):
+    with report_errors(str(path), "link or rename"):
         try:
             os.link(staging_path, path)
         except FileExistsError:

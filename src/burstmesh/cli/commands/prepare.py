@@ -34,7 +34,7 @@ def prepare_text(
         list[str] | None,
         typer.Argument(
             metavar="INPUT...",
-            help="Text, JSON Lines or Parquet: files, directories, globs or fsspec URLs.",
+            help="Text, JSON, CSV or Parquet: files, directories, globs or fsspec URLs.",
         ),
     ] = None,
     tokenizer: Annotated[
@@ -44,7 +44,7 @@ def prepare_text(
         int | None, typer.Option(min=257, help="Train a new BPE tokenizer of this size instead.")
     ] = None,
     field: Annotated[
-        str | None, typer.Option(help="The JSON or Parquet field. Default: text, or messages.")
+        str | None, typer.Option(help="The field or column. Default: text, or messages.")
     ] = None,
     text_format: Annotated[
         TextFormat | None,

@@ -45,6 +45,8 @@ def stage_export(output_directory: Path) -> Iterator[Path]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(f"{output_directory} is in use by another burstmesh process") from None
+        except OSError as error:
+            raise InputError(f"{output_directory}: {error.strerror} (in flock)") from None
         _check_replaced_files(output_directory)
         # The output directory may be a mount point, so stage inside it and not beside it.
         temporary = tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=output_directory)
