@@ -160,7 +160,7 @@ def test_unfinished_corpus_of_c352daf4_gets_the_tokens_of_that_release(monkeypat
 def test_side_file_of_text_is_refused_unless_it_is_named(data_name, name):
     write_input(data_name, DOCUMENTS[:100])
     (path := Path("inputs", name)).parent.mkdir(exist_ok=True)
-    path.write_text("0 1024\n")
+    path.write_text('["a.jsonl"]' if name.endswith(".json") else "0 1024\n")
     with pytest.raises(InputError, match=f"matches {path}, but"):
         run_prepare()
     call_command("prepare", f"inputs/{data_name}", path, "--output", "output", *OPTIONS)

@@ -81,7 +81,7 @@ def test_markers_of_rendered_chats_are_kept_or_reported(tmp_path):
     assert "40 times" in prepare_chats(tmp_path).stderr
     assert TURN not in np.load(tmp_path / "chats/train-000000.npy")
     shutil.rmtree(tmp_path / "chats")
-    assert not prepare_chats(tmp_path, "--keep-special-tokens").stderr
+    assert not prepare_chats(tmp_path, "--keep-special-tokens", "--allow-duplicates").stderr
     tokens = np.load(tmp_path / "chats/train-000000.npy")
     assert [t for t in tokens if t in (TURN, END_OF_TEXT)] == [TURN, TURN, END_OF_TEXT] * 20
 

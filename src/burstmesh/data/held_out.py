@@ -38,18 +38,17 @@ class HeldOutSplit:
     def compute_overrides(self, batches: Sequence[EncodedText]) -> dict[int, float]:
         """Return `Part.held_out_overrides`, for the batches of a corpus's first part."""
         overrides: dict[int, float] = {}
-        known_keys = np.empty(0, np.int64)
-        for batch in batches[:TAIL_BATCH_COUNT] if self._fraction else ():
-            keys, counts = batch.compute_keys(), batch.passages["token_count"].astype(np.int64)
-            is_new = np.zeros(len(keys), bool)
-            is_new[np.unique(keys, return_index=True)[1]] = True
-            is_new &= ~np.isin(keys, known_keys)
+        batch_keys = [batch.compute_keys() for batch in batches[:TAIL_BATCH_COUNT]]
+        is_first = np.zeros(sum(map(len, batch_keys)), bool)
+        is_first[np.unique(np.concatenate(batch_keys), return_index=True)[1]] = True
+        for batch, keys in zip(batches, batch_keys, strict=False):
+            is_new, is_first = np.split(is_first, [len(keys)])
+            counts = batch.passages["token_count"].astype(np.int64)
             tail_start = self.find_tail(batch.tokens[np.repeat(is_new, counts)])
             keys, counts = keys[is_new], counts[is_new]
             shares = np.clip((np.cumsum(counts) - tail_start) / np.maximum(counts, 1), 0, 1)
             differs = shares != self._select_by_hash(keys)
             overrides.update(zip(keys[differs].tolist(), shares[differs].tolist(), strict=True))
-            known_keys = np.append(known_keys, keys)
         return overrides
 
     def list_pieces(
@@ -61,7 +60,7 @@ class HeldOutSplit:
         tail_counts = np.rint(counts * [overrides.get(*item) for item in items]).astype(np.int64)
         stops = np.cumsum(counts)[tail_counts > 0]
         starts = stops - tail_counts[tail_counts > 0]
-        bounds = np.setxor1d(starts, stops)  # Adjacent tails form one piece.
+        bounds = np.setxor1d(starts, stops, assume_unique=True)  # Adjacent tails form one piece.
         pieces = np.split(batch.tokens, [*bounds, len(batch.tokens)])
         return list(zip(pieces[::2], pieces[1::2], strict=True))
 

@@ -140,7 +140,7 @@ def prepare_text(
     if isinstance(state, PendingShares):
         _print_pending_shares(state)
         return
-    _print_notes(state)
+    _print_notes(state, allow_duplicates)
     directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
     source = resolve_path("", Path(source)) if os.path.exists(source) else source
@@ -178,15 +178,16 @@ def _print_pending_shares(pending: "PendingShares") -> None:
         )
 
 
-def _print_notes(state: "PrepareState") -> None:
+def _print_notes(state: "PrepareState", allows_duplicates: bool) -> None:
     from burstmesh.data.repeated_text import estimate_repeated_share
 
     if skipped_count := sum(group.skipped_record_count for group in state.groups):
         print(f"warning: skipped {skipped_count:,} malformed records", file=sys.stderr)
-    if (share := estimate_repeated_share(state.parts)) >= _MIN_REPORTED_REPEATED_SHARE:
+    share = estimate_repeated_share(state.parts)
+    if share >= _MIN_REPORTED_REPEATED_SHARE and not allows_duplicates:
         print(
             f"warning: about {share:.0%} of the documents repeat an earlier one, so an epoch "
-            "trains on them repeatedly; unless that is intended, look for copies among the inputs",
+            "trains on them repeatedly; look for copies among the inputs, or set --allow-duplicates",
             file=sys.stderr,
         )
     spelled_count = sum(part.spelled_token_count for part in state.parts)
