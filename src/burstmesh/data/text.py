@@ -104,11 +104,13 @@ def read_passages(
             documents = _read_json_lines(file, stream, parse_record, byte_range)
         else:
             documents = iter([_read_plain_text(file, stream)])
+        # `tell` is a system call, after which this thread waits for the encoders' GIL.
+        offsets = (item for offset in iter(raw_stream.tell, None) for item in [offset] * 32)
         for document in documents:
             if isinstance(document, Passage):
-                yield document._replace(file_offset=raw_stream.tell())
+                yield document._replace(file_offset=next(offsets))
             elif not isinstance(document, MalformedRecord):
-                yield from split_document(document, options.has_special_tokens, raw_stream.tell)
+                yield from split_document(document, options.has_special_tokens, offsets.__next__)
             elif on_malformed:
                 on_malformed(document.reason)
             else:

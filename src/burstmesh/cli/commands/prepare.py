@@ -187,7 +187,7 @@ def _print_notes(state: "PrepareState", allows_duplicates: bool) -> None:
     if share >= _MIN_REPORTED_REPEATED_SHARE and not allows_duplicates:
         print(
             f"warning: about {share:.0%} of the documents repeat an earlier one, so an epoch "
-            "trains on them repeatedly; look for copies among the inputs, or set --allow-duplicates",
+            "trains on them repeatedly; look for copied inputs, or set --allow-duplicates",
             file=sys.stderr,
         )
     spelled_count = sum(part.spelled_token_count for part in state.parts)
