@@ -55,10 +55,14 @@ class Namespace:
         bucket = f"rate {megabits_per_s}mbit burst 256kb latency 20ms"
         self.run_batch("tc", [f"qdisc replace dev {device} root tbf {bucket}"])
 
+    def enter(self) -> None:
+        """Move the calling thread into this namespace."""
+        if ctypes.CDLL(None, use_errno=True).setns(self._descriptor, CLONE_NEWNET):
+            raise OSError(ctypes.get_errno(), f"cannot enter the namespace {self.path}")
+
     def open_tun_device(self, name: str) -> int:
         def open_in_namespace() -> int:
-            if ctypes.CDLL(None, use_errno=True).setns(self._descriptor, CLONE_NEWNET):
-                raise OSError(ctypes.get_errno(), f"cannot enter the namespace {self.path}")
+            self.enter()
             return delay_line.open_device(name)
 
         with ThreadPoolExecutor(1) as executor:

@@ -71,6 +71,11 @@ class LinkStatistics(NamedTuple):
     and acknowledgements then end at that host."""
     arrived_bytes: int = 0
     """What the kernel has received, or 0 if unknown. A busy process reads that late, in bursts."""
+    process_id: bytes = b""
+    """Equal for two links that lead to one process, or empty if unknown."""
+    is_punched: bool = False
+    is_standby: bool = False
+    """A newer link has taken over the queue, and delivers what still arrives on this one."""
 
 
 class Traffic(NamedTuple):

@@ -28,8 +28,8 @@ def shorten_poll_interval(monkeypatch):
 
 
 class RelayNode(Node):
-    def __init__(self, name, fork_id="", standalone_addresses=()):
-        super().__init__(credential := create_member_credential(name))
+    def __init__(self, name, fork_id="", standalone_addresses=(), protocol=PROTOCOL):
+        super().__init__(credential := create_member_credential(name), protocol)
         address = f"127.0.0.1:{self.port}" if name.startswith("relay") else None
         self.member = Member(name=name, address=address, certificate=credential.certificate)
         self.server = RelayServer(self.transport, create_relay_protocol(fork_id))
@@ -56,7 +56,7 @@ class RelayNode(Node):
     async def dial_member(self, name):
         """Return the first link for which a relay was available, once it is open or closed."""
         async with asyncio.timeout(60):
-            while not (link := self.client.connect(name, PROTOCOL, self, 1)).relay_name:
+            while not (link := self.client.connect(name, self.protocol, self, 1)).relay_name:
                 await asyncio.sleep(0.01)
         await wait_until(lambda: link.is_open or link.close_reason)
         return link

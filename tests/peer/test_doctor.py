@@ -52,7 +52,10 @@ def test_stopped_labs_check_their_links_together(deployment, monkeypatch):
         deployment.cleanups.callback(process.terminate)
         assert any("disk:" in line for line in process.stdout)
     findings = [f for f in check_peer(deployment.directory / "a", 1, None) if "link" in f.subject]
-    assert findings == [("ok", "link to r", "direct"), ("ok", "link to b", "through relay r")]
+    assert findings == [
+        ("ok", "link to r", "direct"),
+        ("ok", "link to b", "direct, by hole punching"),
+    ]
 
 
 def test_links_of_a_running_mesh(deployment):

@@ -56,6 +56,7 @@ def check_refusal(deployment, token, expected_text, *options):
 
 
 def test_founders_join_in_three_commands_with_their_own_corpus(deployment, tmp_path):
+    deployment.hole_punching = False
     write_run(tmp_path, steps=100_000, evaluation={"sequences": 2})
     append_text(deployment.run_path, "[[amendments]]\nfrom_step = 2\nbatch.sequences = 5\n")
     deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
@@ -156,6 +157,7 @@ def test_used_expired_replaced_and_altered_tokens_are_refused(deployment, monkey
 def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_relay(
     deployment, tmp_path, monkeypatch
 ):
+    deployment.hole_punching = False
     source = (
         "import pathlib\nSCALE = float(pathlib.Path(__file__).with_name('scale.txt').read_text())\n"
         "def activate(hidden):\n    return SCALE * hidden.tanh()\n"
@@ -189,6 +191,7 @@ def test_founder_receives_a_custom_model_and_its_weights_through_a_standalone_re
 
 
 def test_relay_that_first_starts_while_the_inviter_is_down_admits_the_founders(deployment):
+    deployment.hole_punching = False
     addresses = {name: reserve_address() for name in ("east", "west")}
     deployment.run_init("--peer=a", "--invite", *(f"--relay={n}={a}" for n, a in addresses.items()))
     tokens = {name: invite_lab(deployment, "a", name) for name in "bc"}

@@ -5,6 +5,8 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from burstmesh.config.members import load_members
 from tests.support.connect_proxy import serve_proxy
 from tests.support.deployment import get_relays, read_output, reserve_address
@@ -29,6 +31,11 @@ def send_damaged(loop, connection, data):
 uvloop.Loop.sock_sendall = send_damaged
 main()
 """
+
+
+@pytest.fixture(autouse=True)
+def disable_hole_punching(deployment):
+    deployment.hole_punching = False
 
 
 def test_killed_member_relay_fails_over_and_a_firewalled_lab_joins(deployment):

@@ -14,18 +14,25 @@ class Deployment:
         self.directory = directory / "mesh"
         self.cleanups = cleanups
         self.peers = []
+        self.hole_punching = True
+        """On loopback it always succeeds, so a test of relays turns it off."""
+        self.command_prefixes = {}
 
     def run_init(self, *arguments):
         return run_cli("init", self.run_path, "--dir", self.directory, *arguments).stdout
 
     def start_peer(self, name, worker_count=1, **environment):
-        peer = LocalPeer(self.directory / name, [], ["--workers", str(worker_count)])
+        prefix, path = self.command_prefixes.get(name, []), self.directory / name / "peer.toml"
+        if not self.hole_punching and "hole_punching" not in path.read_text():
+            path.write_text(f"hole_punching = false\n{path.read_text()}")
+        peer = LocalPeer(path.parent, prefix, ["--workers", str(worker_count)])
         peer.environment = environment
         self.peers.append(peer)
         return self.start_process(peer)
 
     def start_relay(self, name, address, command=CLI_COMMAND):
-        relay = LocalPeer(self.directory / name, [], ["--listen", address])
+        prefix = self.command_prefixes.get(name, [])
+        relay = LocalPeer(self.directory / name, prefix, ["--listen", address])
         relay.command = [*command, "relay"]
         return self.start_process(relay)
 

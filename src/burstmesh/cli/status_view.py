@@ -2,13 +2,14 @@
 
 from datetime import timedelta
 
+from msgspec.structs import replace
 from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
 from burstmesh.cli.work_tables import format_latency
 from burstmesh.config.sizes import format_size
-from burstmesh.monitoring.status import MemberStatus, PeerStatus
+from burstmesh.monitoring.status import MemberStatus, PeerStatus, describe_route
 from burstmesh.monitoring.step_metrics import CORE_USES
 
 SEVERITY_STYLES = {"healthy": "green", "warning": "yellow", "error": "bold red"}
@@ -46,6 +47,7 @@ def render_links(status: PeerStatus) -> RenderableType:
         table.add_column(header, justify="right")
     table.add_column("Its capacity up/down, Mbit/s", justify="right")
     table.add_column("State", overflow="fold")
+    table.add_column("Route", overflow="fold")
     for member in status.members:
         cells = ["-"] * 5
         if link := member.link:
@@ -59,7 +61,9 @@ def render_links(status: PeerStatus) -> RenderableType:
         rates = (member.uplink_bytes_per_second, member.downlink_bytes_per_second)
         cells.append("/".join(f"{rate * 8e-6:,.1f}" if rate else "-" for rate in rates))
         if member.name != status.name:
-            table.add_row(member.name, *cells, _describe_member(member, status.leader))
+            route = describe_route(member.relay, member.is_punched, member.punch_error)
+            state = _describe_member(replace(member, relay=None), status.leader)
+            table.add_row(member.name, *cells, state, Text(route if member.is_reachable else "-"))
     return table
 
 

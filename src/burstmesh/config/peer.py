@@ -72,6 +72,8 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     """The HOST:PORT to bind, or None for a peer that can only dial out."""
     relays: tuple[str, ...] = ()
     """The HOST:PORT of each `burstmesh relay`. Members with an address are relays too."""
+    hole_punching: bool = True
+    """Whether this lab's relayed links are replaced by direct ones, where the NATs allow it."""
     corpus: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     """The directory or URL of this lab's copy. The keys of `data` have precedence."""
     pool: PoolConfig = PoolConfig()

@@ -21,14 +21,14 @@ from burstmesh.config.members import (
 from burstmesh.doctor.finding import Finding
 from burstmesh.doctor.machine import MachineChecks
 from burstmesh.errors import InputError
-from burstmesh.monitoring.status import PeerStatus
+from burstmesh.monitoring.status import PeerStatus, describe_route
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.relay_client import DUPLICATE_RELAY_PREFIX
 from burstmesh.net.transport import Transport
 from burstmesh.peer.joining.server import GuestServer
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
-from burstmesh.runtime import Buffer, Identity, Link
+from burstmesh.runtime import Buffer, Identity, Link, LinkStatistics
 from burstmesh.storage.identity import RunIdentity
 
 PROBE_TIMEOUT_S = 8.0
@@ -59,14 +59,17 @@ _REMEDIES = (
 def check_running_links(checks: MachineChecks, status: PeerStatus) -> Iterator[Finding]:
     statuses = {member.name: member for member in status.members}
     others = [m for m in checks.members if m != checks.own_member and m.name in statuses]
-    direct = [m for m in others if statuses[m.name].is_reachable and not statuses[m.name].relay]
+    dialled = {s.name for s in status.members if s.is_reachable and not (s.relay or s.is_punched)}
+    direct = [member for member in others if member.name in dialled]
     closed_names = uvloop.run(_find_closed_addresses(checks, direct))
     for member in others:
         item = statuses[member.name]
         if member.name in closed_names:
             yield _describe_closed_address(member)
         elif item.is_reachable:
-            yield _describe_link(checks.own_member, member, item.relay)
+            yield _describe_link(
+                checks.own_member, member, item.relay, item.is_punched, item.punch_error
+            )
         else:
             error = item.error or _describe_silence(member)
             yield _describe_failure(f"link to {member.name}", error, is_strict=True)
@@ -106,8 +109,8 @@ class LinkProbe:
             load_founders_id(founders_path),
         )
         self._others = [member for member in checks.members if member != checks.own_member]
-        self._routes: dict[str, str | None] = {}
-        """The relay of each link that has opened, or None if a direct one has."""
+        self._routes: dict[str, LinkStatistics] = {}
+        """Of the best link that has opened to each member."""
         self._dials: dict[tuple[str, bool], SocketLink] = {}
         self._errors: dict[tuple[str, bool], str] = {}
         """These two are by the member's name, and by whether the dial is direct."""
@@ -117,7 +120,9 @@ class LinkProbe:
     async def probe_links(self, wait_s: float | None) -> list[Finding]:
         """With `wait_s`, stay that long for the other labs' probes, and expect every link."""
         checks = self._checks
-        network = MemberNetwork(checks.credential, checks.directory, checks.config.relays)
+        network = MemberNetwork(
+            checks.credential, checks.directory, checks.config.relays, checks.config.hole_punching
+        )
         with contextlib.closing(network):
             step = load_membership_step(checks.directory / MEMBERS_FILE_NAME)
             network.relays.is_relay_needed = lambda name: name in self._routes
@@ -138,8 +143,11 @@ class LinkProbe:
     def handle_open(self, link: Link) -> None:
         if link is self._dials.get((link.remote.name, True)):
             self._untested_names.discard(link.remote.name)
-        if self._routes.get(link.remote.name, "") is not None:
-            self._routes[link.remote.name] = link.get_statistics().relay_name
+        new = link.get_statistics()
+        routes = new, self._routes.get(link.remote.name, new)
+        self._routes[link.remote.name] = min(
+            routes, key=lambda r: (bool(r.relay_name), r.is_punched)
+        )
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         pass
@@ -150,7 +158,10 @@ class LinkProbe:
 
     def _is_complete(self, network: MemberNetwork) -> bool:
         are_registered = all(map(network.relays.is_registered, self._checks.config.relays))
-        return are_registered and len(self._routes) >= len(self._others)
+        names = [
+            n for n, r in self._routes.items() if not r.relay_name or n in network.puncher.errors
+        ]
+        return are_registered and len(names) >= len(self._others)
 
     def _dial_members(self, network: MemberNetwork) -> None:
         for member in self._others:
@@ -167,11 +178,15 @@ class LinkProbe:
         own_member = self._checks.own_member
         for member in self._others:
             if member.name in self._routes:
-                relay_name = self._routes[member.name]
-                if member.name in self._untested_names and not relay_name:
+                route, error = self._routes[member.name], network.puncher.errors.get(member.name)
+                if member.name in self._untested_names and not (
+                    route.relay_name or route.is_punched
+                ):
                     yield _describe_closed_address(member)
                 else:
-                    yield _describe_link(own_member, member, relay_name)
+                    yield _describe_link(
+                        own_member, member, route.relay_name, route.is_punched, error
+                    )
                 continue
             error = network.transport.refusals.get(member.name)
             if member.address or not own_member.address:
@@ -198,14 +213,18 @@ def _describe_closed_address(member: Member) -> Finding:
     return Finding("warning", f"link to {member.name}", text)
 
 
-def _describe_link(own_member: Member, member: Member, relay_name: str | None) -> Finding:
-    subject = f"link to {member.name}"
-    if not relay_name:
-        return Finding("ok", subject, "direct")
-    if addresses := " or ".join(filter(None, (own_member.address, member.address))):
-        text = f"through relay {relay_name}; for a direct link, open {addresses} in the firewall"
-        return Finding("warning", subject, text)
-    return Finding("ok", subject, f"through relay {relay_name}")
+def _describe_link(
+    own_member: Member,
+    member: Member,
+    relay_name: str | None,
+    is_punched: bool,
+    punch_error: str | None,
+) -> Finding:
+    subject, text = f"link to {member.name}", describe_route(relay_name, is_punched, punch_error)
+    addresses = " or ".join(filter(None, (own_member.address, member.address)))
+    if addresses and (relay_name or is_punched):
+        return Finding("warning", subject, f"{text}; open {addresses} in the firewall")
+    return Finding("ok", subject, text)
 
 
 def _describe_failure(subject: str, error: str, is_strict: bool) -> Finding:

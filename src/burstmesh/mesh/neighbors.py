@@ -110,9 +110,11 @@ class Neighbors:
         return neighbor.link if neighbor else None
 
     def add_link(self, link: Link) -> None:
-        """Use `link` for its remote member. The caller has removed any earlier one."""
-        relay_name = link.get_statistics().relay_name
-        self._neighbors[link.remote.name] = _Neighbor(link, self._runtime.get_time(), relay_name)
+        """Use `link` for its member, which stays reachable unless an earlier link was removed."""
+        new = _Neighbor(link, self._runtime.get_time(), link.get_statistics().relay_name)
+        if earlier := self._neighbors.get(link.remote.name):
+            new.heartbeat, new.max_lateness_s = earlier.heartbeat, earlier.max_lateness_s
+        self._neighbors[link.remote.name] = new
 
     def remove_link(self, name: str) -> None:
         del self._neighbors[name]

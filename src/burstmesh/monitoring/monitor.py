@@ -62,6 +62,7 @@ class Monitor:
         expects_workers: bool,
     ) -> None:
         self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
+        self.punch_errors: dict[str, str] = {}
         self.relay_errors: Mapping[str, str] = {}
         self.divergence: str | None = None
         """The error with which the peer is about to exit."""
@@ -351,6 +352,7 @@ class Monitor:
         usage = heartbeat.pool.usage if heartbeat else None
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         link = self._node.neighbors.get_link(name)
+        route = link.get_statistics() if link else None
         shard_total = sum(w.shard_count for step in self._recent_steps for w in step.labs.values())
         shard_count = sum(work.shard_count for work in recent_work)
         round_trip_s = self._node.neighbors.get_round_trips_s().get(name)
@@ -368,7 +370,9 @@ class Monitor:
             core_seconds=usage.totals.held_s if usage else None,
             useful_core_seconds=usage.totals.useful_s if usage else None,
             core_shares=compute_core_shares(recent_work),
-            relay=link.get_statistics().relay_name if link else None,
+            relay=route.relay_name if route else None,
+            is_punched=bool(route and route.is_punched),
+            punch_error=self.punch_errors.get(name) if route and route.relay_name else None,
             shard_share=shard_count / shard_total if shard_total else None,
             link=self._link_meter.get_status(name, round_trip_s) if heartbeat else None,
             uplink_bytes_per_second=uplink,

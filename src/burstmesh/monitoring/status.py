@@ -63,6 +63,9 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The uses of the member's cores in the recent steps."""
     relay: str | None = None
     """The member's name, or the standalone relay's address, that forwards the link."""
+    is_punched: bool = False
+    punch_error: str | None = None
+    """Why a relayed link has not been replaced by a direct one."""
     shard_share: float | None = None
     """The member's fraction of the shards of the recent steps."""
     link: LinkStatus | None = None
@@ -72,6 +75,12 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The member's estimates of its own link. None unless that has been a bottleneck."""
     min_batch_sequences: int | None = None
     """If the member is too slow for any shard, the `batch.sequences` that would include it."""
+
+
+def describe_route(relay_name: str | None, is_punched: bool, punch_error: str | None) -> str:
+    if not relay_name:
+        return "direct, by hole punching" if is_punched else "direct"
+    return f"through relay {relay_name}" + (f" ({punch_error})" if punch_error else "")
 
 
 class OpenStep(msgspec.Struct, frozen=True, kw_only=True):

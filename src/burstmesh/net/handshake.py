@@ -1,6 +1,6 @@
 """The messages that follow the TLS handshake of a connection."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -20,6 +20,8 @@ class Hello(msgspec.Struct, tag=True):
     note: bytes = b""
     sample: bytes = b""
     is_standby: bool = False
+    is_replacement: bool = False
+    process_id: bytes = b""
 
 
 class CircuitRequest(msgspec.Struct, tag=True):
@@ -31,8 +33,20 @@ class CircuitRequest(msgspec.Struct, tag=True):
     is_standby: bool = False
 
 
+class Endpoint(NamedTuple):
+    host: Annotated[str, msgspec.Meta(max_length=64)]
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class EndpointQuery(msgspec.Struct, tag=True):
+    """Instead of Hello: asks a relay for this connection's source. Its reply has `endpoint`."""
+
+    endpoint: Endpoint | None = None
+
+
 class Welcome(msgspec.Struct, tag=True):
     timeout_s: Annotated[float, msgspec.Meta(gt=0, le=1e6)]
+    process_id: bytes = b""
 
 
 class Refusal(msgspec.Struct, tag=True):
@@ -41,5 +55,7 @@ class Refusal(msgspec.Struct, tag=True):
 
 
 HANDSHAKE = WireProtocol(
-    "handshake", Hello | CircuitRequest | Welcome | Refusal, max_message_bytes=1 << 16
+    "handshake",
+    Hello | CircuitRequest | EndpointQuery | Welcome | Refusal,
+    max_message_bytes=1 << 16,
 )

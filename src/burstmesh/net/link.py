@@ -64,11 +64,18 @@ class SocketLink:
         self.is_proxied = False
         """Its sockets end at BURSTMESH_PROXY, so their addresses say nothing of the remote."""
         self.relay_name: str | None = None
-        self.protocol = protocol
+        self.is_punched = False
+        self.process_id = b""
+        """The remote transport's random id, once the link is open."""
+        self.bulk_stream_count = 0
+        self.protocol, self.handler = protocol, handler
         self.is_outbound = is_outbound
         self.is_open = self.has_connected = False
         self.is_standby = False
         """The handler learns of the link only at `activate`, or at the remote's first message."""
+        self.successor: SocketLink | None = None
+        """While that link is open, it delivers this standby's messages, which activate nothing."""
+        self._is_announced = False
         self.is_refused = False
         """The remote answered this end's dial, but one end did not accept the other."""
         self.expiry_time = math.inf
@@ -83,7 +90,6 @@ class SocketLink:
         self.on_credential_update: Callable[[CredentialUpdate], None] | None = None
         """Set before the first connection is added, and only on a worker's link to its peer."""
         self._expiry_timer: asyncio.TimerHandle | None = None
-        self._handler = handler
         self._on_close = on_close
         self._messages, self._payloads = FrameQueue(), FrameQueue()
         self._payload_streams: list[Stream] = []
@@ -146,12 +152,19 @@ class SocketLink:
             self.set_expiry(min(certificate.expiry_time for certificate in self.certificates))
         self._schedule_flush()
         if not self.is_standby:
-            self._call_handler(self._handler.handle_open)
+            self.activate()
 
     def activate(self) -> None:
-        """Pass an open standby link to its handler."""
-        self.is_standby = False
-        self._call_handler(self._handler.handle_open)
+        """Pass an open link to its handler."""
+        self.is_standby, self._is_announced = False, True
+        self._call_handler(self.handler.handle_open)
+
+    def hand_over(self, successor: "SocketLink") -> None:
+        """Become a standby. The frames that have begun still arrive, and the others move."""
+        self.is_standby, self.successor = True, successor
+        while frame := self._payloads.pop_frame():
+            self._payload_bytes -= len(frame.payload)
+            successor._queue_frame(frame, ())
 
     def send(
         self,
@@ -163,11 +176,15 @@ class SocketLink:
         if self.close_reason is None:
             view = NO_BYTES if payload is None else memoryview(payload).cast("B")
             frame = Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
-            (self._payloads if view else self._messages).push_frame(frame, priority)
-            self._payload_bytes += len(view)
-            self._has_new_payloads |= bool(view)
-            self._has_bulk_data |= len(view) >= MIN_BULK_PAYLOAD_BYTES
-            self._schedule_flush()
+            self._queue_frame(frame, priority)
+
+    def _queue_frame(self, frame: Frame, priority: Priority) -> None:
+        byte_count = len(frame.payload)
+        (self._payloads if byte_count else self._messages).push_frame(frame, priority)
+        self._payload_bytes += byte_count
+        self._has_new_payloads |= bool(byte_count)
+        self._has_bulk_data |= byte_count >= MIN_BULK_PAYLOAD_BYTES
+        self._schedule_flush()
 
     def set_expiry(self, expiry_time: float) -> None:
         if self._expiry_timer:
@@ -200,6 +217,9 @@ class SocketLink:
             self.has_connected,
             self.relay_name,
             arrived_bytes,
+            self.process_id,
+            self.is_punched,
+            self.is_standby,
         )
 
     def measure_acknowledged_bytes(self, tolerance_bytes: int = 0) -> int:
@@ -222,8 +242,6 @@ class SocketLink:
     def abort(self, reason: str) -> None:
         if self.close_reason is not None:
             return
-        if (self.is_open or self.is_outbound) and not self.is_standby:
-            self.loop.call_soon(self._handler.handle_close, self)
         self.close_reason = reason
         self.is_open = False
         self._timer.cancel()
@@ -235,10 +253,15 @@ class SocketLink:
         self.streams, self._payload_streams, self._payload_bytes = {}, [], 0
         self._messages = FrameQueue()  # A writer on a bulk thread still sends the last ones.
         self._payloads.clear()
-        self._on_close(self)
+        self._on_close(self)  # The handler receives a standby before it loses this link.
+        if self._is_announced or (self.is_outbound and not self.is_standby):
+            self.loop.call_soon(self.handler.handle_close, self)
 
     def deliver_message(self, message: Any, payload: Buffer) -> None:
         if self.is_standby:
+            if self.successor and self.successor.is_open:
+                self.successor.deliver_message(message, payload)
+                return
             self.activate()
         if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
             self._has_bulk_data = True
@@ -246,7 +269,7 @@ class SocketLink:
         if self.on_credential_update and isinstance(message, CredentialUpdate):
             self.on_credential_update(message)
         else:
-            self._call_handler(self._handler.handle_message, message, payload)
+            self._call_handler(self.handler.handle_message, message, payload)
 
     def handle_error(self, error: OSError | ProtocolError) -> None:
         if not isinstance(error, ProtocolError):

@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -26,7 +26,7 @@ from burstmesh.net.handshake import CircuitRequest
 from burstmesh.net.link import SocketLink
 from burstmesh.net.relay_founders import SignedFounders, send_founders
 from burstmesh.net.relay_protocol import GuestList, MemberList, RegisteredNames, get_key_name
-from burstmesh.net.transport import Transport, start_task
+from burstmesh.net.transport import SocketOpener, Transport, start_task
 from burstmesh.runtime import Buffer, Identity, Link, LinkHandler
 
 logger = logging.getLogger(__name__)
@@ -43,8 +43,8 @@ DUPLICATE_RELAY_PREFIX = "it is the same relay as"
 
 
 @dataclass
-class _Backoff:
-    """Until `retry_time`, a member is dialled through this relay only if no other has both."""
+class Backoff:
+    """When a route to one member is tried again."""
 
     failure_time: float = -math.inf
     retry_time: float = 0.0
@@ -55,13 +55,6 @@ class _Backoff:
         delay_s = self.delay_s if link_age_s < MAX_BACKOFF_S else 0.0
         self.failure_time, self.retry_time = now, now + delay_s
         self.delay_s = min(MAX_BACKOFF_S, max(MIN_BACKOFF_S, 2 * delay_s))
-
-
-class _Dial(NamedTuple):
-    relay_name: str
-    start_time: float
-    redial: Callable[[str, bool], SocketLink]
-    """Takes the relay's name and `is_standby`."""
 
 
 class RelayClient:
@@ -93,9 +86,10 @@ class RelayClient:
         self._registered_names: dict[str, frozenset[str]] = {}
         self._suspected_at_bytes: dict[str, int] = {}
         """A relay is suspect until its registration has received more bytes than this."""
-        self._dials: dict[SocketLink, _Dial] = {}
-        self._backoffs: dict[tuple[str, str], _Backoff] = defaultdict(_Backoff)
-        """By the names of the remote member and the relay."""
+        self._dials: dict[SocketLink, float] = {}
+        """When each relayed or punched link was dialled."""
+        self._backoffs: dict[tuple[str, str | None], Backoff] = defaultdict(Backoff)
+        """By the names of the remote member and the relay, which is used only if no other is."""
         self._timer = asyncio.get_running_loop().call_soon(self._poll_links)
 
     @property
@@ -147,7 +141,33 @@ class RelayClient:
         """
         self._record_failures()
         relay_name = next(iter(self._rank_relays(name)), None)
-        return self._dial_link(name, protocol, handler, bulk_stream_count, relay_name, False)
+        link = self.open_link(name, protocol, handler, bulk_stream_count, relay_name)
+        return self._track_link(link) if relay_name else link
+
+    def list_relayed_links(self) -> list[SocketLink]:
+        """Return those in use that this end has dialled."""
+        self._record_failures()
+        return [k for k in self._dials if k.is_open and k.relay_name and not k.is_standby]
+
+    def get_punch_backoff(self, name: str) -> Backoff:
+        return self._backoffs[name, None]
+
+    def replace_link(self, link: SocketLink, open_socket: SocketOpener) -> SocketLink:
+        """Dial a punched link, of which `link` becomes the standby."""
+        arguments = link.remote, link.protocol, link.handler, link.bulk_stream_count, open_socket
+        direct = self._transport.connect("the punched link", *arguments, is_replacement=True)
+        direct.is_punched = True
+        return self._track_link(direct)
+
+    def get_address(self, relay_name: str | None) -> str:
+        if relay_name not in self._addresses:
+            raise ConnectionError(f"{self._own_name} is not registered with relay {relay_name}")
+        return self._addresses[relay_name]
+
+    def close_registrations(self) -> None:
+        """They are dialled again."""
+        for link in list(self._registrations.values()):
+            link.close()
 
     def close(self) -> None:
         self._timer.cancel()
@@ -186,8 +206,8 @@ class RelayClient:
             self._record_error(relay_name, reason)
         elif relay_name not in self._standalone_addresses:
             self.errors.pop(relay_name, None)
-        for relayed_link, dial in self._dials.items():
-            if dial.relay_name == relay_name:
+        for relayed_link in self._dials:
+            if relayed_link.relay_name == relay_name:
                 relayed_link.abort(f"the link to relay {relay_name} has closed")
 
     def _record_error(self, relay_name: str, reason: str) -> None:
@@ -233,15 +253,16 @@ class RelayClient:
         if link.remote.name in self._standalone_addresses:
             link.send(replace(self._member_list, approved_key_names=self._approved_key_names))
 
-    def _dial_link(
+    def open_link(
         self,
         name: str,
         protocol: WireProtocol,
         handler: LinkHandler,
         bulk_stream_count: int,
         relay_name: str | None,
-        is_standby: bool,
+        is_standby: bool = False,
     ) -> SocketLink:
+        """Unlike `connect`, this keeps the link on one relay, without a standby."""
         link = self._transport.connect(
             f"through relay {relay_name}" if relay_name else "no relay",
             Identity("member", name),
@@ -251,10 +272,11 @@ class RelayClient:
             partial(self._open_circuit, name, relay_name, is_standby),
             is_standby,
         )
-        if relay_name:
-            link.relay_name = relay_name
-            redial = partial(self._dial_link, name, protocol, handler, bulk_stream_count)
-            self._dials[link] = _Dial(relay_name, time.monotonic(), redial)
+        link.relay_name = relay_name
+        return link
+
+    def _track_link(self, link: SocketLink) -> SocketLink:
+        self._dials[link] = time.monotonic()
         return link
 
     async def _open_circuit(
@@ -293,9 +315,9 @@ class RelayClient:
     def _rank_relays(self, name: str) -> list[str]:
         now = time.monotonic()
         slow_relays = {
-            dial.relay_name
-            for link, dial in self._dials.items()
-            if link.remote.name == name and not link.is_open and now - dial.start_time > SLOW_DIAL_S
+            link.relay_name
+            for link, start_time in self._dials.items()
+            if link.remote.name == name and not link.is_open and now - start_time > SLOW_DIAL_S
         }
 
         def get_rank(relay_name: str) -> tuple[bool, float]:
@@ -309,9 +331,8 @@ class RelayClient:
     def _record_failures(self) -> None:
         now = time.monotonic()
         for link in [link for link in self._dials if link.close_reason is not None]:
-            dial = self._dials.pop(link)
-            backoff = self._backoffs[link.remote.name, dial.relay_name]
-            backoff.record_failure(now, now - dial.start_time)
+            backoff = self._backoffs[link.remote.name, link.relay_name]
+            backoff.record_failure(now, now - self._dials.pop(link))
 
     def _poll_links(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(POLL_INTERVAL_S, self._poll_links)
@@ -330,27 +351,30 @@ class RelayClient:
         self._record_failures()
         now = time.monotonic()
         standbys = {link.remote.name: link for link in self._dials if link.is_standby}
-        pending = [k for k, d in self._dials.items() if now - d.start_time <= SLOW_DIAL_S]
+        pending = [k for k, start_time in self._dials.items() if now - start_time <= SLOW_DIAL_S]
         pending = [link for link in pending if not link.is_open]
-        for link, dial in list(self._dials.items()):
+        for link in list(self._dials):
             name = link.remote.name
             if link.is_standby or any(other.remote.name == name for other in pending):
                 continue
             relay_names = [
                 relay_name
                 for relay_name in self._rank_relays(name)
-                if relay_name == dial.relay_name
+                if relay_name == link.relay_name
                 or now - self._backoffs[name, relay_name].failure_time > STANDBY_RETRY_S
             ]
-            target = next((other for other in relay_names if other != dial.relay_name), None)
+            target = next((other for other in relay_names if other != link.relay_name), None)
             standby, is_better = standbys.get(name), target in relay_names[:1]
+            if link.is_punched:  # Its standby stays, since it may still carry earlier messages.
+                target, is_better = standby.relay_name if standby else target, False
             if standby and standby.relay_name == target:
                 if is_better and standby.is_open:
                     self._close_link(link)
             elif target and (is_better or not pending):
                 if standby:
                     self._close_link(standby)
-                pending.append(dial.redial(target, True))
+                arguments = link.protocol, link.handler, link.bulk_stream_count, target, True
+                pending.append(self._track_link(self.open_link(name, *arguments)))
 
     def _close_link(self, link: SocketLink) -> None:
         """Only a link that has not opened counts as a failure of its relay."""

@@ -36,8 +36,8 @@ NEXT_ADDRESS_DELAY_S = 0.5
 _SIOCGIFADDR = 0x8915
 _MAX_RENO_RTT_S = 0.02
 _CONGESTION_NAME_BYTES = 16
-_TCP_NOTSENT_LOWAT = 25
-"""From linux/tcp.h. A Python built against old C headers, as conda-forge's is, lacks the name."""
+_TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
+"""From Linux's headers. A Python built against old ones, as conda-forge's is, lacks the names."""
 
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
 _TCP_INFO = struct.Struct("=68xI")
@@ -80,20 +80,27 @@ def open_listener(address: str) -> socket.socket:
     return listener
 
 
-async def open_connection(address: str, max_segment_bytes: int | None) -> socket.socket:
-    """Connect to the first of the host's addresses that accepts. Both ends obey the limit."""
+async def open_connection(
+    address: str, max_segment_bytes: int | None, shared_port_family: int | None = None
+) -> socket.socket:
+    """Connect to the first of the host's addresses that accepts. Both ends obey the limit.
+
+    With `shared_port_family`, that family is tried first, and the result suits `share_port`.
+    """
     candidates: list[Any]
     if address.startswith(LOCAL_PREFIX):
         candidates = [(socket.AF_UNIX, "\0" + address.removeprefix(LOCAL_PREFIX))]
     else:
         candidates = list(await resolve_address(*parse_address(address)))
+    candidates.sort(key=lambda candidate: candidate[0] != shared_port_family)
     last_error = OSError(f"{address} has no IP address")
     attempts: set[asyncio.Task[socket.socket]] = set()
     try:
         while candidates or attempts:
             if candidates:
                 family, *_, socket_address = candidates.pop(0)
-                attempt = _connect_socket(family, socket_address, max_segment_bytes)
+                is_shared = shared_port_family is not None
+                attempt = _connect_socket(family, socket_address, max_segment_bytes, is_shared)
                 attempts.add(asyncio.create_task(attempt))
             finished, _ = await asyncio.wait(
                 attempts,
@@ -114,11 +121,19 @@ async def open_connection(address: str, max_segment_bytes: int | None) -> socket
 
 
 async def _connect_socket(
-    family: socket.AddressFamily, socket_address: Any, max_segment_bytes: int | None
+    family: socket.AddressFamily,
+    socket_address: Any,
+    max_segment_bytes: int | None,
+    is_shared: bool,
 ) -> socket.socket:
     connection = socket.socket(family)
     try:
         connection.setblocking(False)
+        if is_shared:
+            connection.bind(
+                ("", 0)
+            )  # Unlike `connect`, this selects a port that nothing else uses.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         if max_segment_bytes:
             set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_MAXSEG, max_segment_bytes)
         await asyncio.get_running_loop().sock_connect(connection, socket_address)
@@ -126,6 +141,33 @@ async def _connect_socket(
         connection.close()
         raise
     return connection
+
+
+def share_port(connection: socket.socket) -> socket.socket:
+    """Return a new socket for a link between members, bound to the local end of `connection`."""
+    shared = socket.socket(connection.family)
+    try:
+        shared.setblocking(False)
+        shared.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        set_tuning_option(shared, socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_MEMBER_SEGMENT_BYTES)
+        shared.bind(connection.getsockname())
+    except OSError:
+        shared.close()
+        raise
+    return shared
+
+
+def limit_hops(connection: socket.socket, ttl: int | None) -> None:
+    """Send with `ttl` and receive nothing, or with None restore both.
+
+    Otherwise the ICMP error about the expired SYN would abort `connect`.
+    """
+    level, ttl_option, min_ttl_option = socket.IPPROTO_IP, socket.IP_TTL, _IP_MINTTL
+    if connection.family == socket.AF_INET6:
+        level, ttl_option = socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS
+        min_ttl_option = _IPV6_MINHOPCOUNT
+    set_tuning_option(connection, level, ttl_option, ttl or -1)
+    set_tuning_option(connection, level, min_ttl_option, 255 if ttl else 0)
 
 
 def find_network_host() -> str | None:

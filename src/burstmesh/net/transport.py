@@ -41,7 +41,16 @@ from burstmesh.net.credential import (
     load_credential,
 )
 from burstmesh.net.frames import WireProtocol
-from burstmesh.net.handshake import HANDSHAKE, WIRE_VERSION, CircuitRequest, Hello, Refusal, Welcome
+from burstmesh.net.handshake import (
+    HANDSHAKE,
+    WIRE_VERSION,
+    CircuitRequest,
+    Endpoint,
+    EndpointQuery,
+    Hello,
+    Refusal,
+    Welcome,
+)
 from burstmesh.net.link import SocketLink
 from burstmesh.net.proxy import get_proxy_url, open_proxy_connection
 from burstmesh.runtime import Identity, LinkHandler, Role, Traffic
@@ -87,6 +96,7 @@ class Transport:
         """While this is true, that worker's handshake gets no reply, as if the peer were down."""
         self.avoids_bbr = False
         """Applies `WireProtocol.avoids_bbr` to all streams of later links to members."""
+        self._process_id = os.urandom(8)
         self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
@@ -177,6 +187,7 @@ class Transport:
         bulk_stream_count: int = 0,
         open_socket: SocketOpener | None = None,
         is_standby: bool = False,
+        is_replacement: bool = False,
     ) -> SocketLink:
         """Start one attempt to open a link; `handle_open` or `handle_close` follows.
 
@@ -184,13 +195,14 @@ class Transport:
         Messages may be sent at once. Identity("worker", "") accepts any worker of this pool.
         With `open_socket`, which supplies each stream, `address` only appears in errors.
 
-        With `is_standby`, both ends activate the link when a relayed one between them closes. They
-        close it when a new one opens.
+        With `is_standby`, both ends activate the link when the one in use between them closes. They
+        close it when a new one opens. With `is_replacement`, the link in use hands over to this
+        one, and nothing is lost.
         """
         link = self._create_link(remote, protocol, handler, is_outbound=True)
         link.is_proxied = not open_socket and bool(self._select_proxy_url(address, remote.role))
         open_socket = open_socket or partial(self._open_socket, address, remote.role)
-        link.is_standby = is_standby
+        link.is_standby, link.bulk_stream_count = is_standby, bulk_stream_count
         link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
         hellos = [
@@ -204,6 +216,8 @@ class Transport:
                 note,
                 protocol.sample,
                 is_standby,
+                is_replacement,
+                self._process_id,
             )
             for index in range(bulk_stream_count + 1)
         ]
@@ -225,19 +239,35 @@ class Transport:
 
     async def open_circuit(self, address: str, request: CircuitRequest) -> socket.socket:
         """Prove membership to the relay at `address`, and return the socket that it forwards."""
-        connection = TlsConnection(await self._open_socket(address), self._batch_bytes)
+        opened = await self._open_socket(address)
         try:
-            context = self._get_context("relay", server_side=False)
-            await connection.perform_handshake(context, "member")
-            await connection.send_message(HANDSHAKE, request)
+            connection = await self._send_to_relay(opened, request)
             if not request.is_answer:
                 reply = await connection.receive_message(HANDSHAKE)
                 if not isinstance(reply, Welcome):
                     raise ConnectionError(f"refused: {getattr(reply, 'reason', reply)!r}")
         except BaseException:
-            connection.socket.close()
+            opened.close()
             raise
-        return connection.socket
+        return opened
+
+    async def observe_endpoint(self, relay_socket: socket.socket) -> Endpoint:
+        """Return the source of this new connection as the relay sees it."""
+        connection = await self._send_to_relay(relay_socket, EndpointQuery())
+        reply = await connection.receive_message(HANDSHAKE)
+        if not (isinstance(reply, EndpointQuery) and reply.endpoint):
+            raise ProtocolError(f"expected an endpoint, not a {type(reply).__name__}")
+        return reply.endpoint
+
+    async def _send_to_relay(self, opened: socket.socket, request: msgspec.Struct) -> TlsConnection:
+        connection = TlsConnection(opened, self._batch_bytes)
+        await connection.perform_handshake(self._get_context("relay", server_side=False), "member")
+        await connection.send_message(HANDSHAKE, request)
+        return connection
+
+    def accept_punched(self, connection: socket.socket, member_name: str) -> None:
+        """Treat `connection` as an inbound one."""
+        self._start_handshake(self._accept_stream(connection, member_name, is_punched=True))
 
     def accept_circuit(self, relay_name: str, address: str, answer: CircuitRequest) -> None:
         """Dial the relay, and treat that connection as an inbound one."""
@@ -405,7 +435,7 @@ class Transport:
                 connection.socket.close()
         if len(link.streams) > hello.bulk_stream_count:
             self.refusals.pop(link.remote.name, None)
-            self._open_link(link, reply.timeout_s)
+            self._open_link(link, reply.timeout_s, reply.process_id, hello.is_replacement)
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         while True:
@@ -430,7 +460,11 @@ class Transport:
         task.add_done_callback(lambda task: self._handshakes.pop(task, None))
 
     async def _accept_stream(
-        self, plain_connection: socket.socket, host: str, relay_name: str | None = None
+        self,
+        plain_connection: socket.socket,
+        host: str,
+        relay_name: str | None = None,
+        is_punched: bool = False,
     ) -> None:
         connection = TlsConnection(plain_connection, self._batch_bytes)
         link, is_adopted = None, False
@@ -445,6 +479,11 @@ class Transport:
                 remote = self._authenticate_remote(certificate)
                 source = remote.name
                 hello = await connection.receive_message(HANDSHAKE)
+                if isinstance(hello, EndpointQuery) and not sockets.is_local(plain_connection):
+                    source_host, port, *_ = plain_connection.getpeername()
+                    endpoint = Endpoint(source_host.removeprefix("::ffff:"), port)
+                    await connection.send_message(HANDSHAKE, EndpointQuery(endpoint))
+                    return
                 if isinstance(hello, CircuitRequest) and remote.role == "member":
                     self._authenticate_remote(certificate)  # The members may have changed.
                     reason = self.on_circuit_request(remote.name, hello, connection)
@@ -464,12 +503,15 @@ class Transport:
                     await connection.send_message(HANDSHAKE, Refusal(reason, note))
                     return
                 protocol, handler = self._services[remote.role, hello.protocol]
-                await connection.send_message(HANDSHAKE, Welcome(protocol.timeout_s))
+                await connection.send_message(
+                    HANDSHAKE, Welcome(protocol.timeout_s, self._process_id)
+                )
             key = (certificate.der, hello.link_id, hello.bulk_stream_count)
             link = self._incomplete_links.get(key)
             if link is None:
                 link = self._create_link(remote, protocol, handler, is_outbound=False)
                 link.relay_name, link.is_standby = relay_name, hello.is_standby
+                link.is_punched, link.bulk_stream_count = is_punched, hello.bulk_stream_count
                 self._incomplete_links[key] = link
                 self._links[link] = []
             self._add_stream(link, hello.stream_index, connection, certificate)
@@ -487,7 +529,7 @@ class Transport:
             del self._incomplete_links[key]
             self.refusals.pop(source, None)
             self.refusals.pop(host, None)
-            self._open_link(link, protocol.timeout_s)
+            self._open_link(link, protocol.timeout_s, hello.process_id, hello.is_replacement)
 
     def _find_refusal_reason(
         self, remote: Identity, certificate: RemoteCertificate, hello: Any
@@ -525,10 +567,19 @@ class Transport:
         if len(self.refusals) > MAX_REFUSALS:
             del self.refusals[next(iter(self.refusals))]
 
-    def _open_link(self, link: SocketLink, timeout_s: float) -> None:
-        if link.remote.role == "member" and not link.is_standby:
-            for standby in [k for k in self._list_parallel_links(link) if k.is_standby]:
-                standby.close()
+    def _open_link(
+        self, link: SocketLink, timeout_s: float, process_id: bytes, is_replacement: bool
+    ) -> None:
+        link.process_id = process_id
+        for other in self._list_parallel_links(link) if link.remote.role == "member" else ():
+            is_same_process = other.is_open and other.process_id == process_id
+            if link.is_standby:
+                if is_same_process and other.is_punched and not other.is_standby:
+                    link.successor = other
+            elif other.is_standby:
+                other.close()
+            elif is_same_process and is_replacement:
+                other.hand_over(link)
         if link.remote.role == "member" and self.avoids_bbr:
             for stream in link.streams.values():
                 sockets.avoid_bbr(stream.connection.socket)
@@ -543,7 +594,7 @@ class Transport:
         return [k for k in self._links if k.remote == link.remote and k.protocol is link.protocol]
 
     def _forget_link(self, link: SocketLink) -> None:
-        if link.relay_name and not link.is_standby:
+        if link.remote.role == "member" and not link.is_standby:
             link.loop.call_soon(self._activate_standby, link)
         for task in self._links.pop(link):
             task.cancel()

@@ -1,6 +1,7 @@
 """Chooses each link's route: direct where that works, and otherwise through a relay."""
 
 import asyncio
+import logging
 import math
 from collections import Counter
 
@@ -9,7 +10,9 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.relay_client import RelayClient
 from burstmesh.net.transport import Transport
-from burstmesh.runtime import Identity, Link
+from burstmesh.runtime import Identity, Link, LinkStatistics
+
+logger = logging.getLogger(__name__)
 
 MAX_BULK_STREAM_COUNT = 4
 TOTAL_BULK_STREAM_COUNT = 12
@@ -37,6 +40,8 @@ class MemberRouter:
         self._second_dials: dict[str, Link] = {}
         self._received_bytes: Counter[str] = Counter()
         self._silent_ticks: dict[str, int] = {}
+        self._progress: dict[Link, tuple[int, int]] = {}
+        """The bytes that TCP has moved on each link, and the ticks since they last changed."""
         relays.is_relay_needed = self._is_relay_needed
 
     def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
@@ -55,19 +60,25 @@ class MemberRouter:
             members = self._node.membership.pinned_members
             routes = neighbors.get_relay_names()
             direct_names = set(neighbors.list_names()).difference(routes)
+            links = filter(None, map(neighbors.get_link, neighbors.list_names()))
+            statistics = {link: link.get_statistics() for link in links}
+            punched_names = {k.remote.name for k, item in statistics.items() if item.is_punched}
             increment = not self._node.links.dialer.is_congested
             self._indirect_ticks = {
                 name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + increment
                 for name in {member.name for member in members} - {neighbors.name}
             }
-            self._usable_names = direct_names.intersection(m.name for m in members if m.address)
+            self._usable_names = (direct_names - punched_names) & {
+                m.name for m in members if m.address
+            }
             # A relay in use stays, since its circuits end with the registration.
             self._relay_names = set(routes.values())
             for name, tick_count in self._indirect_ticks.items():
-                if tick_count >= REROUTE_TICK_COUNT / 2:
+                if tick_count >= REROUTE_TICK_COUNT / 2 or name in punched_names:
                     self._relay_names.update(self._select_relays(name))
             self._dial_second_routes()
             self._detect_silent_relays(routes)
+            self._close_broken_links(statistics)
 
     def _select_relays(self, name: str) -> list[str]:
         """Both ends select the same ones, and none for a member that no other one reaches."""
@@ -107,6 +118,28 @@ class MemberRouter:
                 and self._relays.list_relays(name)
             ):
                 self._second_dials[name] = self.connect_member(member, is_relayed=True)
+
+    def _close_broken_links(self, statistics: dict[Link, LinkStatistics]) -> None:
+        """A NAT that has lost a mapping drops its packets, and a link's own timeout is long.
+
+        Unlike heartbeats, TCP's acknowledgements continue while a link or a process is busy.
+        """
+        previous, self._progress = self._progress, {}
+        for link, item in statistics.items():
+            byte_count = item.acknowledged_bytes + (item.arrived_bytes or item.received_bytes)
+            previous_count, tick_count = previous.get(link, (0, 0))
+            self._progress[link] = byte_count, (tick_count + 1) * (byte_count == previous_count)
+        max_tick_count = self._node.neighbors.timeout_s / self._node.ticker.interval_s
+        broken = [link for link, (_, count) in self._progress.items() if count > max_tick_count]
+        is_isolated = (
+            len(broken) == len(statistics) and not self._node.membership.own_member.address
+        )
+        if broken and is_isolated:  # Its own NAT has restarted, so the standbys are broken too.
+            self._relays.close_registrations()
+        for link in broken:
+            if is_isolated or statistics[link].is_punched:
+                logger.info("closing the silent link to %s", link.remote.name)
+                link.close()
 
     def _detect_silent_relays(self, routes: dict[str, str]) -> None:
         """Suspect a relay after half the members' timeout, so that its links move before that.

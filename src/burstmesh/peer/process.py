@@ -120,6 +120,7 @@ class Peer:
             upgrader = Upgrader(runtime, node, opened.own_member, run_id)
             self._monitor.get_upgrade_offers = upgrader.get_offers
             self._monitor.relay_errors = network.relays.errors
+            self._monitor.punch_errors = network.puncher.errors
             transport.create_note = upgrader.create_note
             transport.handle_note = upgrader.handle_note
             # Before the node starts, so that no step commits without this lab's decisions.
@@ -167,7 +168,7 @@ class Peer:
     def _open_network(self) -> MemberNetwork:
         opened, fork_id = self._opened, self._opened.stored.identity.fork_id
         network = self._network = MemberNetwork(
-            opened.credential, opened.directory, opened.config.relays
+            opened.credential, opened.directory, opened.config.relays, opened.config.hole_punching
         )
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)

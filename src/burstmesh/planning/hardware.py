@@ -19,6 +19,7 @@ class Lab(msgspec.Struct, frozen=True):
     peer_speed: float = 1.0
     """Of the peer's CPU, relative to 8 cores of Zen 5."""
     has_address: bool = True
+    can_punch: bool = True
 
 
 class Hardware(msgspec.Struct, frozen=True, kw_only=True):

@@ -307,6 +307,7 @@ def _estimate_labs(
                 name: relays[(index + other_index) % len(relays)]
                 for other_index, name in enumerate(names)
                 if relays and not (lab.has_address or name in relays or other_index == index)
+                if not (lab.can_punch and hardware.labs[other_index].can_punch)
             },
         )
     return peers

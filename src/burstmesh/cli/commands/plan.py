@@ -55,8 +55,12 @@ def print_plan(
     ] = "1",
     addresses: Annotated[
         int | None,
-        typer.Option(min=1, help="Only the first N peers have an address, and relay for the rest."),
+        typer.Option(min=1, help="Only the first N peers have an address, and can relay."),
     ] = None,
+    relayed: Annotated[
+        int,
+        typer.Option(min=0, help="The last N peers cannot punch holes, as behind a symmetric NAT."),
+    ] = 0,
     host_cores: Annotated[
         int | None,
         typer.Option(min=1, help="The cores of a host. Default: each worker is alone on its own."),
@@ -122,6 +126,10 @@ def print_plan(
     peer_speeds = _parse_values("--peer-speed", peer_speed, float, peer_count)
     if addresses and addresses > peer_count:
         raise InputError(f"--addresses {addresses} exceeds the {peer_count} peers")
+    if relayed > (outbound_count := peer_count - (addresses or peer_count)):
+        raise InputError(
+            f"--relayed {relayed} exceeds the {outbound_count} peers without an address"
+        )
     host_counts = _parse_values("--hosts", hosts, int, peer_count) if hosts else [0] * peer_count
     memory_bytes = create_launcher_config(worker_memory, worker_cpus, "auto").memory_cap_bytes
     amended_run = load_amended_run(run_path)
@@ -157,6 +165,7 @@ def print_plan(
                 lan_rates[index],
                 peer_speeds[index],
                 has_address=index < (addresses or peer_count),
+                can_punch=index < peer_count - relayed,
             )
             for index in range(peer_count)
         ],
