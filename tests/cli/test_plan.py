@@ -95,8 +95,9 @@ def test_all_reduce_overlaps_the_backward_pass(run_path):
 def test_relays_and_slow_peers_lengthen_the_step(run_path):
     options = ["--gflops=200", "--peers=8", "--workers=16", "--peer-mbit=500", "--lan-mbit=1000"]
     step_s = get_prediction(run_path, *options)["step_s"]
-    for option in ("--addresses=2", "--peer-speed=0.05"):
-        assert get_prediction(run_path, *options, option)["step_s"] > 1.4 * step_s
+    assert get_prediction(run_path, *options, "--addresses=2")["step_s"] == step_s
+    for slower in (["--addresses=2", "--relayed=6"], ["--peer-speed=0.05"]):
+        assert get_prediction(run_path, *options, *slower)["step_s"] > 1.4 * step_s
 
 
 def test_a_gradient_delay_hides_the_all_reduce(tmp_path):
@@ -281,6 +282,7 @@ def test_int8_is_not_offered_to_the_torch_engine(tmp_path):
         (["--lan-mbit=0"], "--lan-mbit 0"),
         (["--peer-speed=-1"], "--peer-speed -1"),
         (["--peers=2", "--addresses=3"], "--addresses 3 exceeds"),
+        (["--peers=3", "--addresses=2", "--relayed=2"], "--relayed 2 exceeds"),
         (["--hosts=0"], "--hosts 0"),
         (["--peer-mbit=nan"], "--peer-mbit nan"),
         (["--worker-memory=lots"], "--worker-memory: invalid size 'lots'"),

@@ -55,10 +55,15 @@ def test_blocked_direct_path_falls_back_to_the_relay_before_the_link_times_out(d
     a, b = peers.values()
     wait_until(lambda: list_punched(a) == ["b"] and list_punched(b) == ["a"])
     wait_for_progress(a, b)
-    rule = "insert rule inet router forward tcp sport != 7000 tcp dport != 7000 drop"
+    rule = "insert rule inet router forward tcp sport > 7000 tcp dport > 7000 drop"
     nat.run_in_namespace(routers["b"], "nft", rule)
     wait_until(lambda: get_relays(a) and get_relays(b))
     wait_for_progress(a, b)
-    assert all("closing the silent link" in peer.read_output() for peer in (a, b))
+    outputs = [peer.read_output() for peer in (a, b)]
+    assert all(
+        "closing the silent link" in text
+        and "to relay" not in text.partition("closing the silent")[2]
+        for text in outputs
+    )
     wait_until(lambda: "no SYN has passed" in (get_status(b).members[0].punch_error or ""))
     deployment.check_reference()

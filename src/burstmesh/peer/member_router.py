@@ -131,15 +131,15 @@ class MemberRouter:
             self._progress[link] = byte_count, (tick_count + 1) * (byte_count == previous_count)
         max_tick_count = self._node.neighbors.timeout_s / self._node.ticker.interval_s
         broken = [link for link, (_, count) in self._progress.items() if count > max_tick_count]
-        is_isolated = (
-            len(broken) == len(statistics) and not self._node.membership.own_member.address
-        )
-        if broken and is_isolated:  # Its own NAT has restarted, so the standbys are broken too.
-            self._relays.close_registrations()
-        for link in broken:
-            if is_isolated or statistics[link].is_punched:
-                logger.info("closing the silent link to %s", link.remote.name)
-                link.close()
+        closing = [link for link in broken if statistics[link].is_punched]
+        if len(broken) == len(statistics) > 0 and not (
+            closing or self._node.membership.own_member.address
+        ):
+            self._relays.close_registrations()  # Its own NAT has probably restarted.
+            closing = broken
+        for link in closing:
+            logger.info("closing the silent link to %s", link.remote.name)
+            link.close()
 
     def _detect_silent_relays(self, routes: dict[str, str]) -> None:
         """Suspect a relay after half the members' timeout, so that its links move before that.
