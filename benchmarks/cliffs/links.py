@@ -1,6 +1,7 @@
 """Cases with relayed, asymmetric or lossy links."""
 
 import argparse
+from collections.abc import Sequence
 
 from benchmarks.cliffs.hosts import HostSettings
 from benchmarks.cliffs.mesh import Measurement, MeshSettings, run_mesh
@@ -12,10 +13,10 @@ MEAN_UPLOAD_MEGABITS = 3.1 * 8
 
 
 def measure_nat(arguments: argparse.Namespace) -> Outcome:
-    """Six of eight labs have no address, on links that limit the step."""
+    """Six of eight labs are behind NATs that drop inbound SYNs, on links that limit the step."""
     wan = WanSettings(megabits_per_s=8, queue_s=0.1)
     control = _measure_mesh(arguments, "control", wan)
-    return compare_steps(control, _measure_mesh(arguments, "nat", wan, address_count=2), 1.0)
+    return compare_steps(control, _measure_mesh(arguments, "nat", wan, ["dropping NAT"] * 6), 1.0)
 
 
 def measure_slow_uplinks(arguments: argparse.Namespace) -> Outcome:
@@ -28,9 +29,11 @@ def measure_slow_uplinks(arguments: argparse.Namespace) -> Outcome:
 
 
 def _measure_mesh(
-    arguments: argparse.Namespace, name: str, wan: WanSettings, address_count: int | None = None
+    arguments: argparse.Namespace, name: str, wan: WanSettings, router_kinds: Sequence[str] = ()
 ) -> Measurement:
-    settings = MeshSettings(wan=wan, address_count=address_count, warm_up_steps=8)
+    settings = MeshSettings(
+        wan=wan, address_count=8 - len(router_kinds), router_kinds=router_kinds, warm_up_steps=8
+    )
     with run_mesh(arguments, settings) as mesh:
         return mesh.measure_steps(name, 12)
 

@@ -1,0 +1,33 @@
+# Direct links between labs without an open port
+
+## Problem
+
+With 12 of 16 labs behind NAT at 200 Mbit/s, four [relays](relays.md) carried 66 of the 120 links. A step took 83 s, against 39 s with open ports
+and 27 s for the links alone. Even the best use of four relays needs about 54 s, so only direct links could close the gap.
+
+## Options
+
+A separate probe compared ways to open a TCP connection between six kinds of router, in network namespaces, at 0 and 100 ms and with
+start times 0 to 500 ms apart. The figures are the successes of 10 in the worst pairing and skew.
+
+| Method | Dropping routers | A router that answers an early SYN | A symmetric NAT |
+|---|---|---|---|
+| One `connect` at each end | 10 | 0 | 0 |
+| `connect` again every 0.1 s | 10 | 0 | 0 |
+| **First SYNs with a low TTL** | 10 | 10 | 0 |
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| Which end lowers its TTL | The callee alone, so one value must lie between two hop counts | Both, as in the probe: the value must then suit both labs |
+| How the ICMP error is ignored | A least TTL of 255 until `PunchReady` | The probe's 2. Linux compares the quoted header for IPv4, but the error's own for IPv6 |
+| A path without a firewall, as behind one NAT | Each port also listens | Only `connect`: the other host resets every SYN that does not cross its own |
+| Where offers travel | A circuit of their own, which `doctor` can use too | Messages on the members' link: a second of set-up less, but the mesh's protocol would know about ports |
+| How sockets are watched | `connect` every 0.1 s, which reports progress and repeats after a refusal | A task for each `connect` and `accept`, and their cancellation |
+| The relayed link afterwards | It hands over its queue, keeps delivering, and is the standby | Closing it, as a second dial did: the member was unreachable for a round trip, and its unconfirmed chunks were sent again |
+| When a punched link is broken | TCP has moved no byte on any stream for the heartbeats' timeout | Missing heartbeats: each paused peer would lose its links, and wait for the back-off. The link's own timeout of 20 s is most of a step |
+| Symmetric NATs | They stay relayed | Guessing ports takes thousands of SYNs for each stream, which looks like a port scan |
+
+Between namespaces without delay, a pair has its punched link about 2 s after its start. One second of that is the kernel's wait before it repeats a SYN.
+
+**Wrong guess:** that a lab whose links are all silent has lost its NAT's state. In a mesh of two, that is also what one blocked direct path looks like,
+and the lab then closed its working standby. It now falls back first, and dials everything again only if the standbys are silent too.
