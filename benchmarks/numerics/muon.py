@@ -1,6 +1,6 @@
 """Times a peer's step with Muon and the delay. BURSTMESH_MAX_ISA selects the kernels.
 
-    python -m benchmarks.numerics.muon [--model gpt2-355m] [--gather-s 0 5] [--clipped]
+    python -m benchmarks.numerics.muon [--precision int8] [--gather-s 0 5] [--clipped]
 
 The chunks arrive evenly during `--gather-s`. `latency_s` is from the last one to the record.
 `weights_s` is until the first and the last chunk of the next weights.
@@ -71,7 +71,8 @@ async def time_step(verified, packed_chunks, gather_s):
 
 async def measure_steps(runtime, options):
     clip_norm = 1e-9 if options.clipped else 1e9
-    run = create_run(sequences=2048, name="muon", gradient_delay=1, clip_norm=clip_norm)
+    settings = {"clip_norm": clip_norm, "muon_precision": options.precision}
+    run = create_run(sequences=2048, name="muon", gradient_delay=1, **settings)
     shape = {"layers": options.layers, "vocab_size": 50257, **MODELS[options.model]}
     run = replace(run, model=replace(run.model, **shape))
     layout, generator = build_layout(run.model), np.random.default_rng(0)
@@ -89,6 +90,7 @@ async def measure_steps(runtime, options):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", choices=MODELS, default="gpt2-355m")
+    parser.add_argument("--precision", choices=["bf16", "int8"], default="bf16")
     parser.add_argument("--clipped", action="store_true")
     parser.add_argument("--threads", type=int, default=verified_state.DIRECTION_QUEUE_COUNT)
     parser.add_argument("--layers", type=int, default=24)

@@ -11,4 +11,4 @@ CFLAGS="-g -fsanitize=address,undefined -fno-sanitize-recover=all" \
 PYTHONPATH="$directory/lib" PYTHONMALLOC=malloc ASAN_OPTIONS=detect_leaks=0 \
     LD_PRELOAD="$(gcc -print-file-name=libasan.so) $(gcc -print-file-name=libstdc++.so)" \
     "$python" -m pytest -q --capture=sys "$@" tests/kernels/test_{layers,multiply,numerics,selection}.py \
-    tests/model/test_native_engine.py tests/training/test_{batches,codec,fixed_point,muon,optimizer}.py
+    tests/model/test_native_engine.py tests/training/test_{batches,codec,fixed_point,muon,muon_int8,optimizer}.py

@@ -9,11 +9,12 @@ from tests.support.meshes import STANDARD_TABLE, run_schedule
 from tests.support.runs import list_checksums, run_cli, write_run
 
 
-def test_faulty_mesh_with_adjacent_amendments_equals_the_reference(tmp_path):
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_faulty_mesh_with_adjacent_amendments_equals_the_reference(tmp_path, precision):
     changes = [
         {"batch": {"sequences": 29}},
         {"optimizer": {"gradient_delay": 0}},
-        {"optimizer": {"gradient_delay": 1, "gradient_resolution": 4}},
+        {"optimizer": {"gradient_delay": 1, "gradient_resolution": 4, "muon_precision": precision}},
         {"model": {"context_length": 24}, "batch": {"sequences": 5}},
     ]
     path = write_run(

@@ -10,13 +10,15 @@ import sys
 import numpy as np
 from blake3 import blake3
 
-from burstmesh.kernels.selected import ISA
+from burstmesh.kernels.selected import ISA, kernels
 from burstmesh.model.native import workspace
-from burstmesh.training.orthogonalization import orthogonalize
+from burstmesh.training.muon import count_direction_bytes
+from burstmesh.training.orthogonalization import orthogonalize, orthogonalize_int8
 from tests.support.kernels import create_workspace, decode_values, use_threads
 
 INT8_DIGEST = "cd1b692cb71fc8e9cdd2e0722ff7cfe2"
 MUON_DIGEST = "defa3c018148f11413e80d078f1c2de1"
+INT8_MUON_DIGEST = "38ab1e92c269c307628ebecb0eac14fa"
 
 
 def _create_matrix(seed: bytes, shape: tuple[int, int], is_bf16: bool = True) -> np.ndarray:
@@ -69,7 +71,18 @@ def compute_muon_digest() -> str:
     return hasher.hexdigest(16)
 
 
+def compute_int8_muon_digest() -> str:
+    hasher = blake3()
+    for shape in [(531, 531), (1100, 211), (211, 1100)]:
+        scale = orthogonalize_int8(matrix := _create_matrix(b"matrix", shape))
+        records = np.empty(count_direction_bytes(shape, "int8"), np.uint8)
+        kernels.round_direction(records, matrix.ravel(), 3 * scale, 7)
+        kernels.read_direction(matrix.ravel(), records, 0, 7)
+        hasher.update(records.tobytes() + matrix.tobytes())
+    return hasher.hexdigest(16)
+
+
 if __name__ == "__main__":
-    results = [ISA, compute_int8_digest(), compute_muon_digest()]
+    results = [ISA, compute_int8_digest(), compute_muon_digest(), compute_int8_muon_digest()]
     print(*results, flush=True)
-    sys.exit(results != [sys.argv[1], INT8_DIGEST, MUON_DIGEST])
+    sys.exit(results != [sys.argv[1], INT8_DIGEST, MUON_DIGEST, INT8_MUON_DIGEST])

@@ -69,6 +69,9 @@ CHECKSUMS = {
     ("llama-pipelined", "int8", 6): (
         "a8e2ac5e42e109566284d404d6ed3d38bdb8802e2f302a35f6b04ef4fc4c8aec"
     ),
+    ("llama-pipelined-int8", "int8", 6): (
+        "f317c1f7d65959a47d9dd33b3cdeaff4f387ab018d38660ecba3e8b693b5cd1c"
+    ),
 }
 _RUN = """
 steps = 200
@@ -102,11 +105,16 @@ _OPTIMIZER_KEYS = {
     "delay": "gradient_delay = 1, gradient_resolution = 4",
     "muon": 'name = "muon"',
     "pipelined": 'name = "muon", momentum = 0.9, ns_steps = 4, gradient_delay = 1',
+    "pipelined-int8": 'name = "muon", muon_precision = "int8", gradient_delay = 1, clip_norm = 0.7',
     "clipped": 'name = "muon", ns_steps = 7, clip_norm = 0.3',
 }
 _AMENDMENTS = {
     # From about step 182, sequences join the pieces that the first length has left.
     "context": {170: "model.context_length = 140"},
+    "pipelined-int8": {
+        150: 'optimizer.muon_precision = "bf16"',
+        160: 'optimizer.muon_precision = "int8"',
+    },
     "growth": {190: "batch.sequences = 192", 194: "batch.sequences = 3"},
 }
 _RECIPE_KEYS = {

@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from ml_dtypes import bfloat16
 from burstmesh import api
 from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.config.loader import adopt_numerics_version, format_run_config, load_run_config
+from burstmesh.config.run import Amendment, OptimizerChange
 from burstmesh.data.corpus import open_corpus
 from burstmesh.errors import InputError
 from burstmesh.kernels.isa import get_supported_isas
@@ -25,7 +27,11 @@ from burstmesh.reference.verify import recompute_step, verify_directory
 from burstmesh.storage.reader import StoredRun, create_initial_state, read_steps
 from burstmesh.training import muon
 from burstmesh.training.codec import pack
-from burstmesh.training.orthogonalization import has_paired_iterations, orthogonalize
+from burstmesh.training.orthogonalization import (
+    has_paired_iterations,
+    orthogonalize,
+    orthogonalize_int8,
+)
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.transition import Transition
 from tests.support.custom_models import write_custom_run
@@ -133,11 +139,27 @@ def test_training_equals_that_of_pytorch(
         assert (actual - expected).norm() < tolerance * (expected - start).norm(), name
 
 
-def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch):
+def count_orthogonalizations(monkeypatch):
+    """Return a list that gains an item after each one."""
+    calls = []
+
+    def call_and_record(function, *arguments):
+        calls.append(result := function(*arguments))
+        return result
+
+    for function in (orthogonalize, orthogonalize_int8):
+        monkeypatch.setattr(muon, function.__name__, partial(call_and_record, function))
+    return calls
+
+
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkeypatch, precision):
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
-    run = create_run(tmp_path, model=ODD_LLAMA, optimizer={"name": "muon"})
-    layout, random, calls = get_layout(run), np.random.default_rng(0), []
-    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
+    run = create_run(
+        tmp_path, model=ODD_LLAMA, optimizer={"name": "muon", "muon_precision": precision}
+    )
+    layout, random = get_layout(run), np.random.default_rng(0)
+    calls = count_orthogonalizations(monkeypatch)
     serial, replayed, previewed = (create_initial_state(run, layout) for _ in range(3))
     with ThreadPoolExecutor(5) as executor:
         for _ in range(4):
@@ -154,28 +176,33 @@ def test_threads_compute_each_direction_once_and_the_same_state(tmp_path, monkey
 
 
 @pytest.mark.parametrize(
-    ("change", "delay", "numerics_version", "repeated_count"),
+    ("change", "delay", "numerics_version", "precision", "repeated_count"),
     [
-        (None, 0, 6, 0),
-        (None, 1, 6, 0),
-        (None, 0, 5, 0),
-        ("clipped", 0, 5, 0),
-        ("chunk", 0, 5, 1),
-        ("clipped", 1, 5, 0),
-        ("clipped", 1, 6, 14),
-        ("clipped", 0, 6, 14),
-        ("chunk", 0, 6, 1),
+        (None, 0, 6, "bf16", 0),
+        (None, 1, 6, "bf16", 0),
+        (None, 0, 5, "bf16", 0),
+        ("clipped", 0, 5, "bf16", 0),
+        ("chunk", 0, 5, "bf16", 1),
+        ("clipped", 1, 5, "bf16", 0),
+        ("clipped", 1, 6, "bf16", 14),
+        ("clipped", 0, 6, "bf16", 14),
+        ("chunk", 0, 6, "bf16", 1),
+        ("clipped", 1, 6, "int8", 0),
+        ("chunk", 1, 6, "int8", 1),
+        ("amended", 1, 6, "bf16", 14),
+        ("amended", 1, 6, "int8", 14),
     ],
 )
 def test_peer_repeats_only_the_early_directions_whose_inputs_change(
-    tmp_path, monkeypatch, change, delay, numerics_version, repeated_count
+    tmp_path, monkeypatch, change, delay, numerics_version, precision, repeated_count
 ):
     monkeypatch.setattr(layout_module, "CHUNK_SIZE", 500)
     optimizer = {"name": "muon", "gradient_delay": delay, "gradient_resolution": 16}
+    optimizer["muon_precision"] = precision
     run = create_run(
         tmp_path, model=ODD_LLAMA, optimizer=optimizer, numerics_version=numerics_version
     )
-    layout, random, calls = get_layout(run), np.random.default_rng(0), []
+    layout, random = get_layout(run), np.random.default_rng(0)
     early = [pack(random.integers(-99, 99, chunk.size)) for chunk in layout.gradient_chunks]
     state, expected, final = (
         create_initial_state(run, layout),
@@ -187,8 +214,11 @@ def test_peer_repeats_only_the_early_directions_whose_inputs_change(
     if change == "chunk":
         chunk = state.muon_matrices[0].pieces[0].chunk
         final[layout.get_gradient_index(1, chunk.index)] = b""
+    other = OptimizerChange(muon_precision="bf16" if precision == "int8" else "int8")
+    amendments = (Amendment(from_step=1, optimizer=other),) if change == "amended" else ()
+    expected.set_amendments(amendments)
     Transition(expected, final).apply()
-    monkeypatch.setattr(muon, "orthogonalize", lambda *a: calls.append(orthogonalize(*a)))
+    calls = count_orthogonalizations(monkeypatch)
 
     async def evaluate_gradient(runtime):
         packed_chunks = {hash_bytes(packed): packed for packed in early + final}
@@ -199,6 +229,7 @@ def test_peer_repeats_only_the_early_directions_whose_inputs_change(
         async with asyncio.timeout(60):
             while len(calls) < 14:
                 await asyncio.sleep(0.01)
+        state.set_amendments(amendments)
         result = asyncio.get_running_loop().create_future()
         evaluator.evaluate_gradient(
             tuple(map(hash_bytes, final)), lambda *_: None, result.set_result
@@ -210,10 +241,12 @@ def test_peer_repeats_only_the_early_directions_whose_inputs_change(
     assert all(state.hash_chunk(chunk) == expected.hash_chunk(chunk) for chunk in layout.chunks)
 
 
-def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch):
+@pytest.mark.parametrize("precision", ["bf16", "int8"])
+def test_every_snapshot_resumes_forks_and_recomputes(tmp_path, monkeypatch, precision):
+    changes = {"gradient_resolution": 4, "clip_norm": 9.0, "muon_precision": precision}
     amendments = [
         {"from_step": 2, "optimizer": {"gradient_delay": 1}, "batch": {"sequences": 29}},
-        {"from_step": 3, "optimizer": {"gradient_resolution": 4, "clip_norm": 9.0}},
+        {"from_step": 3, "optimizer": changes},
     ]
     settings = {"model": ODD_LLAMA, "optimizer": {"name": "muon"}, "amendments": amendments}
     run = create_run(tmp_path, **settings)
@@ -275,6 +308,8 @@ def test_custom_model_needs_and_orthogonalizes_inner_matrices(tmp_path, monkeypa
         {"name": "sgd"},
         {"momentum": 0.9},
         {"ns_steps": 3},
+        {"muon_precision": "int8"},
+        {"muon_precision": "mixed", "name": "muon"},
         {"momentum": 1.0, "name": "muon"},
         {"ns_steps": 0, "name": "muon"},
         {"ns_steps": 100, "name": "muon"},

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 Precision = Literal["mixed", "int8", "full"]
+MuonPrecision = Literal["bf16", "int8"]
 TokenType = Literal["uint16", "uint32", "int32"]
 PositiveInt = Annotated[int, msgspec.Meta(gt=0, lt=2**31)]
 # The upper bounds exclude infinity.
@@ -202,6 +203,14 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """
     momentum: Beta = 0.95
     ns_steps: Annotated[int, msgspec.Meta(ge=1, le=99)] = 5
+    """The iterations of `muon_precision = "bf16"`."""
+    muon_precision: MuonPrecision = "bf16"
+    """With "int8", a direction takes under half the CPU time, has 3 bits a value, and starts before
+    the whole gradient has arrived, even in a clipped step.
+
+    It is off because only "bf16" equals PyTorch's rule. Turn it on for pretraining. See
+    journal/int8-muon.md and journal/convergence.md.
+    """
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)
     eps: PositiveFloat = 1e-8
@@ -241,6 +250,7 @@ class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     min_learning_rate: NonNegativeFloat | None = None
     gradient_delay: GradientDelay | None = None
     gradient_resolution: GradientResolution | None = None
+    muon_precision: MuonPrecision | None = None
 
 
 class ModelChange(Section, frozen=True, kw_only=True, omit_defaults=True):

@@ -55,6 +55,7 @@ def complete_amendments(run: RunConfig) -> RunConfig:
             settings, previous_step = apply_amendment(settings, completed), amendment.from_step
             _check_schedule(settings, amendment.optimizer or OptimizerChange())
             _check_resolution(settings)
+            _check_muon_keys(settings.optimizer)
         except InputError as error:
             subject = f"amendments[{index}] (from_step = {amendment.from_step})"
             raise InputError(f"{subject}: {error}") from None
@@ -172,7 +173,7 @@ def _check_document_masking(run: RunConfig) -> None:
 
 
 def _check_muon_keys(optimizer: OptimizerConfig) -> None:
-    for key in ("momentum", "ns_steps"):
+    for key in ("momentum", "ns_steps", "muon_precision"):
         if optimizer.name != "muon" and getattr(optimizer, key) != getattr(OptimizerConfig(), key):
             raise InputError(f'optimizer.{key} needs optimizer.name = "muon"')
 

@@ -14,13 +14,13 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-EXPECTED_DIGEST = "edea742329c368c2bec0e007f5267a52"
+EXPECTED_DIGEST = "7ae52256f6e8f727465952470cff834f"
 
 _LENGTH, _WIDTH, _HEAD_SIZE = 37, 68, 34
 _PRODUCT_SHAPES = (32, 112, 576), (37, 70, 601)
 """Rows, columns and depth. Both have two chains. Whole tiles accumulate in the output, and partial
 ones in a buffer."""
-_TRANSPOSE_A, _TRANSPOSE_B, _QUANTIZE, _SHARE_B, _IS_LOWER = 1, 2, 8, 16, 64
+_TRANSPOSE_A, _TRANSPOSE_B, _QUANTIZE, _SHARE_B, _IS_LOWER, _HAS_7_BITS = 1, 2, 8, 16, 64, 128
 
 
 def compute_digest(kernels: ModuleType) -> str:
@@ -72,7 +72,7 @@ def _run_layers(kernels: ModuleType, is_bf16: bool) -> Iterator[NDArray[Any]]:
 
 
 def _run_products(kernels: ModuleType) -> Iterator[NDArray[Any]]:
-    """Cover each transposition and output mode: all their pairs in int8, and each once in bf16."""
+    """Cover each transposition and output mode: all pairs in int8, and each once otherwise."""
     workspace = np.empty(1 << 19, np.uint8)
     values = _create_values("a", False, 1 << 15), _create_values("b", True, 1 << 17)
 
@@ -86,7 +86,8 @@ def _run_products(kernels: ModuleType) -> Iterator[NDArray[Any]]:
         b_shape = (columns, depth) if transposes & _TRANSPOSE_B else (depth, columns)
         a, b = read_matrix(index < 2, 0, a_shape), read_matrix(True, 1 << 15, b_shape)
         flags = transposes | {"lower": _IS_LOWER, "accumulate": _SHARE_B}.get(mode, 0)
-        for format_flag in (_QUANTIZE, 0) if transposes == index else (_QUANTIZE,):
+        other_formats = (0, _QUANTIZE | _HAS_7_BITS) if transposes == index else ()
+        for format_flag in (_QUANTIZE, *other_formats):
             output = read_matrix(mode == "bf16", 1, (rows, columns)).copy()
             addend = output if mode == "accumulate" else None
             kernels.multiply(
@@ -114,6 +115,10 @@ def _run_numerics(kernels: ModuleType) -> Iterator[NDArray[Any]]:
     kernels.blend_momentum(direction, first_moment, exponents, coefficients, 0, 2, *terms)
     sums = weights.reshape(16, 16)
     kernels.symmetrize(direction.reshape(16, 16), sums, 0.3, direction.reshape(16, 16), 0.7, 1.1)
+    records = np.zeros(25 * exponents.size, np.uint8)
+    kernels.round_direction(records, direction[3:], 0.7, 5)
+    yield from (direction, records)
+    kernels.read_direction(direction[:-9], records, 2, 5)
     kernels.update_muon(*state[:3], *state, coefficients, direction, 2, *terms)
     yield from state
     digest = np.zeros(32, np.uint8)

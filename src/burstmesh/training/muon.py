@@ -8,25 +8,40 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 
 import numpy as np
+from blake3 import blake3
 
+from burstmesh.config.run import MuonPrecision
 from burstmesh.kernels.selected import kernels
-from burstmesh.memory import allocate_buffer
+from burstmesh.memory import Bytes, allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
 from burstmesh.model.matrices import MuonMatrix, Piece
 from burstmesh.runtime import Buffer
 from burstmesh.training.batches import batch_kernels
 from burstmesh.training.optimizer import Update, plan_update
-from burstmesh.training.orthogonalization import Bf16, has_paired_iterations, orthogonalize
+from burstmesh.training.orthogonalization import (
+    Bf16,
+    has_paired_iterations,
+    orthogonalize,
+    orthogonalize_int8,
+)
 from burstmesh.training.schedule import get_bias_correction
 from burstmesh.training.state import TrainingState
 
 _ADAMW_RMS = 0.2
 """The typical root mean square of AdamW's direction, which Muon's is scaled to."""
+_RECORD_BYTES = 25
+"""For each block of a rounded direction: see kernels/c/muon.h."""
+
+
+def count_direction_bytes(shape: tuple[int, int], precision: MuonPrecision) -> int:
+    size = math.prod(shape)
+    return -(-size // BLOCK_SIZE) * _RECORD_BYTES if precision == "int8" else 2 * size
 
 
 def _estimates_clipping(state: TrainingState) -> bool:
     """Return whether the next step's directions substitute an estimate for `gradient_scale`."""
-    return state.run.numerics_version < 6
+    optimizer = state.run.get_settings(state.step + 1).optimizer
+    return state.run.numerics_version < 6 or optimizer.muon_precision == "int8"
 
 
 class Direction:
@@ -55,16 +70,21 @@ class Direction:
             own_sums = [square_sums[piece.chunk.index] for piece in matrix.pieces]
             update = plan_update(state, own_sums, is_partial=True)
         self._update = update
+        self._precision = update.settings.optimizer.muon_precision
+        chunk, span, _ = matrix.pieces[0]
+        label = b"%d %d %d %d muon" % (state.run.seed, update.step, chunk.index, span.start)
+        self._dither_key = int.from_bytes(blake3(label).digest(4), "little")
         self._uses_usual_norm = is_estimated and state.clip_factor < 1
         self._uses = [get_uses(piece.chunk) for piece in matrix.pieces]
         self._lock = threading.Lock()
-        self._values: dict[int, Bf16] | None = None
-        """Views of one array, by chunk index. Removing the last one frees the array."""
+        self._payloads: dict[int, Bytes] | None = None
+        """The direction's bytes, once for each unapplied chunk. Removing the last frees them."""
 
     def has_same_inputs(self, other: "Direction") -> bool:
         first, second = self._update, other._update
         return (
             (first.step, first.finish_shift) == (second.step, second.finish_shift)
+            and self._precision == other._precision
             and self._uses_usual_norm == other._uses_usual_norm
             and np.array_equal(first.muon_coefficients, second.muon_coefficients)
             and all(map(operator.is_, chain(*self._uses), chain(*other._uses)))
@@ -72,23 +92,46 @@ class Direction:
 
     def compute_values(self, waits: bool = False) -> bool:
         """Return False if another thread is computing the values and `waits` is false."""
-        if self._values is None and self._lock.acquire(waits):
+        if self._payloads is None and self._lock.acquire(waits):
             try:
-                if self._values is None:
-                    self._values = self._orthogonalize_momentum()
+                if self._payloads is None:
+                    indices = (piece.chunk.index for piece in self.matrix.pieces)
+                    self._payloads = dict.fromkeys(indices, self._compute_payload())
             finally:
                 self._lock.release()
-        return self._values is not None
+        return self._payloads is not None
 
-    def read_values(self, chunk: Chunk, is_last_use: bool) -> Bf16:
-        values = self._values or {}
-        return values.pop(chunk.index) if is_last_use else values[chunk.index]
+    def read_values(self, piece: Piece, is_last_use: bool, output: Bf16 | None = None) -> Bf16:
+        """Return the values of `piece`, in `output` if given. A batch sets them at its end."""
+        payloads, span = self._payloads or {}, piece.matrix_span
+        payload = payloads.pop(piece.chunk.index) if is_last_use else payloads[piece.chunk.index]
+        if self._precision == "int8":
+            output = np.empty(span.stop - span.start, np.uint16) if output is None else output
+            kernels.read_direction(output, payload, span.start, self._dither_key)
+        elif output is None:
+            output = payload.view(np.uint16)[span]
+        else:
+            output[:] = payload.view(np.uint16)[span]
+        return output
 
-    def _orthogonalize_momentum(self) -> dict[int, Bf16]:
+    def _compute_payload(self) -> Bytes:
+        shape, settings = self.matrix.shape, self._update.settings
+        payload = allocate_buffer(count_direction_bytes(shape, self._precision))
+        scale = _ADAMW_RMS * math.sqrt(max(shape))
+        if self._precision == "int8":
+            self._blend_momentum(values := np.empty(math.prod(shape), np.uint16))
+            scale *= orthogonalize_int8(values.reshape(shape))
+            kernels.round_direction(payload, values, scale, self._dither_key)
+        else:
+            self._blend_momentum(values := payload.view(np.uint16))
+            is_paired = has_paired_iterations(shape, settings.numerics_version)
+            orthogonalize(values.reshape(shape), settings.optimizer.ns_steps, scale, is_paired)
+        return payload
+
+    def _blend_momentum(self, values: Bf16) -> None:
         matrix, update = self.matrix, self._update
         coefficients = update.muon_coefficients.copy()
         coefficients[0] = self._estimate_gradient_scale()
-        values = allocate_buffer(2 * math.prod(matrix.shape)).view(np.uint16)
         gradients = list(map(update.combine_uses, (p.chunk for p in matrix.pieces), self._uses))
         copies = []
         with batch_kernels():
@@ -103,11 +146,6 @@ class Direction:
                 kernels.blend_momentum(blend, *inputs, first_block, update.finish_shift, *terms)
         for output, blend in copies:
             output[:] = blend
-        scale = _ADAMW_RMS * math.sqrt(max(matrix.shape))
-        step_count = update.settings.optimizer.ns_steps
-        is_paired = has_paired_iterations(matrix.shape, update.settings.numerics_version)
-        orthogonalize(values.reshape(matrix.shape), step_count, scale, is_paired)
-        return {piece.chunk.index: values[piece.matrix_span] for piece in matrix.pieces}
 
     def _estimate_gradient_scale(self) -> float:
         """Return the step's `gradient_scale`, or its substitute that needs no other chunk.
@@ -169,24 +207,26 @@ class DirectionReader:
                 self._pieces.setdefault(piece.chunk.index, []).append((direction, piece))
 
     def read_chunk(self, chunk: Chunk, is_last_use: bool) -> Bf16 | None:
-        """Return the direction of the matrices of `chunk`, or None if AdamW updates them."""
+        """Return the direction of the matrices of `chunk`, or None if AdamW updates them.
+
+        Call `wait_for_chunk` first. Within a batch, the values are set at its end.
+        """
         if chunk.index not in self._pieces:
             return None
         pieces = self._pieces[chunk.index]
-        for direction, _ in pieces:
-            self._wait_for(direction)
         if pieces[0][1].chunk_span == slice(0, chunk.matrix_size):
-            return pieces[0][0].read_values(chunk, is_last_use)
+            return pieces[0][0].read_values(pieces[0][1], is_last_use)
         values = np.zeros(chunk.matrix_size, np.uint16)
         for direction, piece in pieces:
-            values[piece.chunk_span] = direction.read_values(chunk, is_last_use)
+            direction.read_values(piece, is_last_use, values[piece.chunk_span])
         return values
 
-    def _wait_for(self, direction: Direction) -> None:
+    def wait_for_chunk(self, chunk: Chunk) -> None:
         """Consecutive chunks share a matrix, so a thread computes later ones instead of waiting."""
-        while not direction.compute_values(waits=not self._unclaimed):
-            try:
-                later = self._unclaimed.popleft()
-            except IndexError:
-                continue
-            later.compute_values()
+        for direction, _ in self._pieces.get(chunk.index, ()):
+            while not direction.compute_values(waits=not self._unclaimed):
+                try:
+                    later = self._unclaimed.popleft()
+                except IndexError:
+                    continue
+                later.compute_values()

@@ -2,8 +2,8 @@
 
 A step is `measure_chunk` for every chunk, `plan_update`, `apply_chunk` for every chunk, and
 `finish_update`. `packed` is always the results of `finish_chunk` for the uses of one chunk. Calls
-for different chunks may run concurrently. A chunk with matrices of Muon also needs their
-`direction`, from muon.py.
+for different chunks may run concurrently. A chunk with matrices of Muon also needs
+`read_direction`, from muon.py, which is called within the update's batch of kernels.
 """
 
 import math
@@ -139,7 +139,7 @@ def preview_chunk(
     update: Update,
     chunk: Chunk,
     packed: Sequence[Buffer],
-    direction: Bf16 | None = None,
+    read_direction: Callable[[], Bf16 | None] = lambda: None,
     on_queued: Callable[[Floats, NDArray[np.int8]], None] = lambda *_: None,
 ) -> tuple[bytes, Floats, NDArray[np.int8]]:
     """Return the hash, weights and exponents that `chunk` will have, without changing `state`.
@@ -152,7 +152,7 @@ def preview_chunk(
     arrays = values[: chunk.size], values[chunk.size : 2 * chunk.size], values[2 * chunk.size :]
     exponents = np.empty(chunk.size // BLOCK_SIZE, np.int8)
     with batch_kernels():
-        _update_chunk(state, update, chunk, *gradient, direction, [*arrays, exponents])
+        _update_chunk(state, update, chunk, *gradient, read_direction(), [*arrays, exponents])
         on_queued(arrays[0], exponents)
         chunk_hash = request_hash([values])
     return bytes(chunk_hash), arrays[0], exponents
@@ -163,12 +163,12 @@ def apply_chunk(
     update: Update,
     chunk: Chunk,
     packed: Sequence[Buffer],
-    direction: Bf16 | None = None,
+    read_direction: Callable[[], Bf16 | None] = lambda: None,
 ) -> None:
     outputs = (*state.get_arrays(chunk), state.get_exponents(chunk))
     gradient = update.combine_uses(chunk, packed)
     with batch_kernels():
-        _update_chunk(state, update, chunk, *gradient, direction, outputs)
+        _update_chunk(state, update, chunk, *gradient, read_direction(), outputs)
 
 
 def finish_update(state: TrainingState, update: Update) -> None:

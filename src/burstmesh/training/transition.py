@@ -1,6 +1,7 @@
 """One optimizer step over a complete gradient: its record, and its application."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +15,7 @@ from burstmesh.training import optimizer
 from burstmesh.training.batches import request_hash
 from burstmesh.training.fixed_point import get_losses
 from burstmesh.training.muon import Direction, DirectionReader
+from burstmesh.training.orthogonalization import Bf16
 from burstmesh.training.record import StepRecord, extend_fingerprint
 from burstmesh.training.state import TrainingState, get_checksum, map_chunks
 from burstmesh.training.versions import WeightVersion, encode_weights
@@ -64,7 +66,7 @@ class Transition:
     def preview_chunk(self, chunk: Chunk) -> Buffer:
         """Return the next step's weight buffer of `chunk`, and note the chunk's next hashes."""
         state, uses = self.state, self._get_uses(chunk)
-        direction = self._direction_reader.read_chunk(chunk, is_last_use=False)
+        read_direction = self._wait_for_direction(chunk, is_last_use=False)
         hashes = []
 
         def hash_buffer(weights: Floats, exponents: NDArray[np.int8]) -> None:
@@ -77,7 +79,7 @@ class Transition:
                 hashes.append(request_hash([buffer]))
 
         chunk_hash, weights, exponents = optimizer.preview_chunk(
-            state, self.update, chunk, uses, direction, hash_buffer
+            state, self.update, chunk, uses, read_direction, hash_buffer
         )
         self.chunk_hashes[chunk.index] = chunk_hash
         self.exponent_copies[chunk.index] = exponents.tobytes()
@@ -127,8 +129,8 @@ class Transition:
         if self.versions and not self.versions[-1].get_buffer(chunk):
             self._store_previous_version(chunk)
             previous_weights = weights.copy()
-        direction = self._direction_reader.read_chunk(chunk, is_last_use=True)
-        optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), direction)
+        read_direction = self._wait_for_direction(chunk, is_last_use=True)
+        optimizer.apply_chunk(state, self.update, chunk, self._get_uses(chunk), read_direction)
         if previous_weights is not None:
             version, exponents = self.versions[-1], state.get_exponents(chunk)
             version_hash = version.predict_buffer(chunk, previous_weights, weights, exponents)
@@ -143,6 +145,10 @@ class Transition:
         """The first step with a delay stores the version that it has used, for the next one."""
         if not self.versions[0].get_buffer(chunk):
             self.versions[0].set_buffer(chunk, self.state.encode_chunk(chunk))
+
+    def _wait_for_direction(self, chunk: Chunk, is_last_use: bool) -> Callable[[], Bf16 | None]:
+        self._direction_reader.wait_for_chunk(chunk)
+        return partial(self._direction_reader.read_chunk, chunk, is_last_use)
 
     def _get_uses(self, chunk: Chunk) -> list[Buffer]:
         indices = self.state.layout.chunk_gradient_indices[chunk.index]

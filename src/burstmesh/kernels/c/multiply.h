@@ -15,7 +15,7 @@ enum { GROUP_COLUMNS = 48 };
 #endif
 enum { DEPTH_BLOCK = 512 }; /* Part of the numerics: a float32 output sums chains of this length. */
 enum { TRANSPOSE_A = 1, TRANSPOSE_B = 2, GELU_BACKWARD = 4, QUANTIZE = 8 };
-enum { SHARE_B = 16, IS_CACHED = 32, IS_LOWER = 64 };
+enum { SHARE_B = 16, IS_CACHED = 32, IS_LOWER = 64, HAS_7_BITS = 128 };
 
 typedef struct {
     Matrix output, bias, addend;
@@ -90,6 +90,7 @@ typedef struct {
     int64_t block_lanes, group_lanes, group_count;
     bool packs_groups; /* The first block's items pack the shared operand, so they run in order. */
     bool is_lower;     /* The output above the diagonal is not needed. */
+    float limit;       /* The largest integer of a quantized operand. */
 } Pass;
 
 INLINE int64_t get_chain_bytes(const Pass *pass, int64_t lanes) {
@@ -104,7 +105,7 @@ INLINE Panels get_chain(const Pass *pass, char *packed, int64_t lanes, int64_t c
 /* A thread's workspace holds a block, and then the staging of INT8. Returns the end of both. */
 INLINE char *find_staging(const Pass *pass, char *workspace, Staging *staging) {
     workspace += pass->chain_count * get_chain_bytes(pass, pass->block_lanes);
-    if (pass->format == INT8) *staging = take_staging(&workspace, pass->chain_depth);
+    if (is_integer(pass->format)) *staging = take_staging(&workspace, pass->chain_depth);
     return workspace;
 }
 
@@ -116,7 +117,7 @@ INLINE int64_t get_piece_lanes(Operand x) { return x.rows_are_lanes ? PADDING : 
 static void pack_chains(const Pass *pass, Panels output, int64_t chain_lanes, Operand x,
                         int64_t lane, int64_t end, char *workspace) {
     int64_t depth = pass->chain_depth;
-    int64_t step = pass->format == INT8 ? get_piece_lanes(x) : end - lane;
+    int64_t step = is_integer(pass->format) ? get_piece_lanes(x) : end - lane;
     Staging staging;
     find_staging(pass, workspace, &staging);
     FOR_RANGE(first, lane, end, step)
@@ -125,7 +126,7 @@ static void pack_chains(const Pass *pass, Panels output, int64_t chain_lanes, Op
             piece.data += chain * get_chain_bytes(pass, chain_lanes) / sizeof(Floats);
             int64_t k = pass->k + chain * depth, lanes = MIN(step, end - first);
             Region region = get_lanes(x, first, lanes, k, depth);
-            if (pass->format != INT8) {
+            if (!is_integer(pass->format)) {
                 pack(piece, region, x.rows_are_lanes);
                 continue;
             }
@@ -133,7 +134,7 @@ static void pack_chains(const Pass *pass, Panels output, int64_t chain_lanes, Op
                               ? get_lanes(x, first, lanes, k + depth, depth)
                               : get_lanes(x, first + lanes, step, pass->k, depth);
             if (pass->packs_groups && x.is_a) next.rows = 0; /* The tile prefetches these. */
-            pack_int8(piece, region, next, x.rows_are_lanes, x.is_a, staging);
+            pack_int8(piece, region, next, x.rows_are_lanes, x.is_a, pass->limit, staging);
         }
 }
 
@@ -246,7 +247,7 @@ KERNEL(multiply, "MmmBimmMB") {
     Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A), true};
     Operand b = {arguments[2].matrix, flags & TRANSPOSE_B, false};
     int64_t rows = e.output.rows, columns = e.output.columns, depth = get_depth(a);
-    Format format = flags & QUANTIZE ? INT8 : get_format(b.matrix);
+    Format format = flags & QUANTIZE ? (flags & HAS_7_BITS ? INT7 : INT8) : get_format(b.matrix);
     REQUIRE(rows > 0 && columns > 0 && depth > 0 && depth == get_depth(b));
     REQUIRE(rows == count_lanes(a) && columns == count_lanes(b));
     REQUIRE(b.matrix.is_bf16 || (!a.matrix.is_bf16 && format == FLOAT32));
@@ -256,9 +257,9 @@ KERNEL(multiply, "MmmBimmMB") {
     REQUIRE(!e.gelu.data || has_shape(e.gelu, rows, columns));
 
     Pass pass = {e, flags & SHARE_B ? b : a, flags & SHARE_B ? a : b, format};
-    pass.is_lower = flags & IS_LOWER;
+    pass.is_lower = flags & IS_LOWER, pass.limit = flags & HAS_7_BITS ? 63 : 127;
     pass.chain_depth = e.output.is_bf16 || e.gelu.data ? depth : MIN(depth, DEPTH_BLOCK);
-    REQUIRE(format != INT8 || pass.chain_depth <= MAX_INT8_DEPTH);
+    REQUIRE(!is_integer(format) || pass.chain_depth <= MAX_INT8_DEPTH);
     int64_t chain_count = round_up(depth, pass.chain_depth) / pass.chain_depth;
     bool has_small_chains = 2 * get_chain_bytes(&pass, MIN_BLOCK_LANES) <= BLOCK_BYTES;
     int64_t pass_chains = pass.chain_count = MIN(chain_count, has_small_chains ? 2 : 1);

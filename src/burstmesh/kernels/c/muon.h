@@ -108,3 +108,98 @@ KERNEL(symmetrize, "Mmdmdd") {
     }
     RETURN(0);
 }
+
+/* A rounded direction has one record for each BLOCK_SIZE values of its flattened matrix: the code
+ * of a step size, and then three little-endian planes with one bit of each value's level.
+ *
+ * A value x with the dither u in [0, 1) has the level floor(x / step + 3.5 + u), and is read as
+ * (level - 3 - u) * step. So its error is uniform within half a step, whatever x is. */
+enum { LEVEL_BITS = 3, RECORD_BYTES = 1 + LEVEL_BITS * PLANE_BYTES };
+enum { STEP_SHIFT = 20, STEP_BIAS = (127 - 24) << 3, NAN_CODE = 255 };
+
+/* Codes from 1 to 254 have three bits of mantissa, and reach from 2^-24 to 224. */
+INLINE float decode_step(int code) {
+    return get_float(code == NAN_CODE ? 0x7fc00000 : code ? (code + STEP_BIAS) << STEP_SHIFT : 0);
+}
+
+/* Returns the code of the smallest step of at least `step`. */
+INLINE int encode_step(float step) {
+    int code = (((uint64_t)get_bits(step) + (1 << STEP_SHIFT) - 1) >> STEP_SHIFT) - STEP_BIAS;
+    return step == 0 ? 0 : MIN(MAX(code, 1), NAN_CODE);
+}
+
+/* Returns the top bits of the lanes. */
+INLINE uint64_t gather_signs(Words values) {
+#if LANES == 16 && defined(X86)
+    return _mm512_movepi32_mask((__m512i)values);
+#elif LANES == 8
+    return _mm256_movemask_ps((__m256)values);
+#else
+    uint64_t bits = 0;
+    FOR(lane, LANES) bits |= values[lane] >> 31 << lane;
+    return bits;
+#endif
+}
+
+/* (records, values, scale, key). Rounds `scale` times the bf16 row `values`. */
+KERNEL(round_direction, "Bmdi") {
+    Row row = get_row(arguments[1].matrix, 0);
+    int64_t block_count = round_up(row.size, BLOCK_SIZE) / BLOCK_SIZE;
+    REQUIRE(arguments[1].matrix.rows == 1 && row.is_bf16);
+    REQUIRE(arguments[0].size == block_count * RECORD_BYTES);
+    float scale = arguments[2].real;
+    FOR(block, block_count) {
+        Floats values[VECTORS], maxima = {0};
+        FOR_EACH(i, VECTORS) {
+            int64_t column = block * BLOCK_SIZE + i * LANES;
+            values[i] = (column < row.size ? load(row, column) : (Floats){0}) * scale;
+            maxima = get_larger_magnitude(maxima, values[i]);
+        }
+        int32_t maximum = 0;
+        _Pragma("GCC unroll 1") FOR(lane, LANES) maximum = MAX(maximum, ((int32_t *)&maxima)[lane]);
+        int code = encode_step(get_float(maximum) / 3.5f);
+        uint64_t planes[LEVEL_BITS] = {0};
+        if (code && code != NAN_CODE) {
+            Integers dither[VECTORS];
+            generate_dither(arguments[3].integer, block, dither);
+            float factor = (1 << FRACTION_BITS) / decode_step(code);
+            FOR_EACH(i, VECTORS) { /* Truncation undoes a product's excess over 3.5 steps. */
+                Integers scaled = CONVERT(values[i] * factor, Integers);
+                Words levels = (Words)(scaled + (7 << (FRACTION_BITS - 1)) + dither[i]);
+                FOR_EACH(bit, LEVEL_BITS)
+                    planes[bit] |= gather_signs(levels << (31 - FRACTION_BITS - bit)) << i * LANES;
+            }
+        }
+        uint8_t *record = (uint8_t *)arguments[0].data + block * RECORD_BYTES;
+        *record = code, memcpy(record + 1, planes, sizeof planes);
+    }
+    RETURN(0);
+}
+
+/* (values, records, first_index, key). Fills the bf16 row `values` from that index on. */
+KERNEL(read_direction, "Mbii") {
+    Row row = get_row(arguments[0].matrix, 0);
+    int64_t first = arguments[2].integer, block_count = arguments[1].size / RECORD_BYTES;
+    REQUIRE(arguments[0].matrix.rows == 1 && row.is_bf16);
+    REQUIRE(0 <= first && first <= block_count * BLOCK_SIZE - row.size);
+    FOR_RANGE(start, first - first % BLOCK_SIZE, first + row.size, BLOCK_SIZE) {
+        const uint8_t *record = (uint8_t *)arguments[1].data + start / BLOCK_SIZE * RECORD_BYTES;
+        float unit = decode_step(*record) / (1 << FRACTION_BITS);
+        Integers dither[VECTORS];
+        generate_dither(arguments[3].integer, start / BLOCK_SIZE, dither);
+        uint16_t partial[BLOCK_SIZE];
+        int64_t skipped = MAX(0, first - start), end = MIN(BLOCK_SIZE, first + row.size - start);
+        char *target = row.data + 2 * (start + skipped - first);
+        char *output = end - skipped == BLOCK_SIZE ? target : (char *)partial;
+        FOR_EACH(i, VECTORS) {
+            Masks levels = -(3 << FRACTION_BITS) - (Masks)dither[i];
+            FOR_EACH(bit, LEVEL_BITS) {
+                int32_t plane = ((const Plane *)(record + 1))[bit] >> i * LANES;
+                levels += ((plane & 1 << LANE_INDICES) != 0) & 1 << (FRACTION_BITS + bit);
+            }
+            store_vector(output + 2 * i * LANES, true, CONVERT(levels, Floats) * unit);
+        }
+        if (output != target) memcpy(target, partial + skipped, 2 * (end - skipped));
+    }
+    RETURN(0);
+}

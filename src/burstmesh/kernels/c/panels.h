@@ -8,7 +8,15 @@
 enum { PADDING = 32 }; /* Packed operands have room for a multiple of this in both dimensions. */
 enum { ROTATION_SIZE = 64 }; /* Part of the numerics of INT8: see quantize.h. */
 
-typedef enum { FLOAT32, BF16, INT8, FORMAT_COUNT } Format;
+/* INT7 has values up to 63. Only AVX2 packs them differently, for a faster tile. */
+#if LANES == 8
+typedef enum { FLOAT32, BF16, INT8, INT7, FORMAT_COUNT } Format;
+#else
+typedef enum { FLOAT32, BF16, INT8, FORMAT_COUNT, INT7 = INT8 } Format;
+#endif
+
+INLINE bool is_integer(Format format) { return format >= INT8; }
+INLINE bool has_byte_pairs(Format format) { return format > INT8; }
 
 typedef struct {
     Floats *data;
@@ -25,7 +33,7 @@ INLINE int get_depth_shift(Format format) {
 #elif defined(USE_VNNI) || defined(USE_NEON) || defined(USE_AMX)
     return format == INT8 ? 2 : 0;
 #else
-    return format == INT8;
+    return is_integer(format) + has_byte_pairs(format);
 #endif
 }
 
@@ -33,7 +41,7 @@ INLINE bool is_paired(bool is_mixed) { return is_mixed && get_depth_shift(BF16);
 
 /* Returns the number of vectors in a panel. */
 INLINE int64_t get_panel_size(int64_t depth, Format format) {
-    if (format == INT8) return (round_up(depth, ROTATION_SIZE) >> get_depth_shift(INT8)) + 2;
+    if (is_integer(format)) return (round_up(depth, ROTATION_SIZE) >> get_depth_shift(format)) + 2;
     return round_up(depth, PADDING) >> get_depth_shift(format);
 }
 

@@ -17,7 +17,7 @@ _DEPTH_BLOCK, _PASS_DEPTH = 512, 1024
 """A pass of kernels/c/multiply.h has one or two chains of DEPTH_BLOCK terms."""
 _SHARED_BYTES = 2 << 20
 _TRANSPOSE_A, _TRANSPOSE_B, _GELU_BACKWARD, _QUANTIZE = 1, 2, 4, 8
-_SHARE_B, _IS_CACHED, _IS_LOWER = 16, 32, 64
+_SHARE_B, _IS_CACHED, _IS_LOWER, _HAS_7_BITS = 16, 32, 64, 128
 _NO_CACHE = bytearray()
 
 
@@ -98,6 +98,7 @@ def multiply(
     gelu: Matrix | None = None,
     gelu_backward: bool = False,
     quantize: bool = False,
+    has_7_bits: bool = False,
     is_lower: bool = False,
 ) -> None:
     """Set `output` to `a @ b + bias + addend`, where `addend` may be `output` itself.
@@ -105,11 +106,12 @@ def multiply(
     A list stands for its concatenated rows. If `b` is bf16, `a` is rounded to bf16. With `gelu`,
     the sum is stored there, and its GELU in `output`. With `gelu_backward` too, `output` is the sum
     times GELU's derivative at `gelu`, and `gelu` is replaced by its GELU. With `quantize`, `b` must
-    be bf16, and both operands are rotated and rounded to int8: see kernels/c/quantize.h. With
-    `is_lower`, the values above the diagonal of `output` are undefined.
+    be bf16, and both operands are rotated and rounded to int8, or with `has_7_bits` to at most 63:
+    see kernels/c/quantize.h. With `is_lower`, the values above the diagonal of `output` are
+    undefined.
     """
     flags = transpose_a * _TRANSPOSE_A | transpose_b * _TRANSPOSE_B | gelu_backward * _GELU_BACKWARD
-    flags |= is_lower * _IS_LOWER
+    flags |= is_lower * _IS_LOWER | has_7_bits * _HAS_7_BITS
     reused = None
     if isinstance(a, ReusedOperand):
         reused, a = a, a.matrix
