@@ -12,6 +12,7 @@ from burstmesh.memory import SLAB_BYTES
 from burstmesh.mesh.replication.verified_state import DIRECTION_QUEUE_COUNT, QUEUE_COUNT
 from burstmesh.model.matrices import list_muon_matrices
 from burstmesh.model.stage import Engine
+from burstmesh.training.muon import count_direction_bytes
 from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
 from burstmesh.training.state import list_state_bytes
 from burstmesh.training.versions import STORED_VERSION_COUNT, list_version_offsets
@@ -118,14 +119,20 @@ def estimate_peer_memory(
     # A lone member evaluates each gradient twice, and publishes the first result.
     copy_count = 1 + (open_count if has_local_workers or member_count == 1 else not has_delay)
     shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
-    workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
+    muon_precisions = {settings.optimizer.muon_precision for settings in all_settings}
+    value_bytes = 4 if "int8" in muon_precisions else 2  # The unrounded direction is temporary.
+    workspace_bytes = max(
+        (value_bytes * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0
+    )
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
     # One lab may get a whole step. The pool and its audits each hold the tokens of an open step.
     token_count = max(s.get_max_shard_count() * (s.model.context_length + 2) for s in all_settings)
     return PeerMemory(
         state_bytes=sum(list_state_bytes(run, layout)),
         versions_bytes=has_delay * (STORED_VERSION_COUNT + 1) * version_bytes,
-        directions_bytes=2 * sum(map(math.prod, shapes)),
+        directions_bytes=max(
+            sum(count_direction_bytes(s, p) for s in shapes) for p in muon_precisions
+        ),
         pool_bytes=round((copy_count + open_count * DELTA_SHARE[run.precision]) * version_bytes),
         sums_bytes=open_count * (sum_bytes + gradient_bytes) + exchanged_bytes,
         process_bytes=BASE_BYTES

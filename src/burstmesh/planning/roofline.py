@@ -284,10 +284,7 @@ def _estimate_labs(
     names = [f"peer {index}" for index in range(len(hosts))]
     relays = [name for name, lab in zip(names, hardware.labs, strict=True) if lab.has_address]
     shapes = (matrix.shape for matrix in list_muon_matrices(run, layout))
-    muon_flops = sum(
-        count_orthogonalization_flops(shape, run.optimizer.ns_steps, run.numerics_version)
-        for shape in shapes
-    )
+    muon_flops = sum(count_orthogonalization_flops(shape, run) for shape in shapes)
     update_s = layout.size * UPDATE_S_PER_VALUE + muon_flops / MUON_FLOPS_PER_S
     peers = {}
     for index, (lab, lab_hosts) in enumerate(zip(hardware.labs, hosts, strict=True)):
