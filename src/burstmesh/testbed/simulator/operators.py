@@ -261,4 +261,6 @@ class Operators:
             gradient_delay=generator.choice([None, 0, 1]),
             gradient_resolution=generator.choice([None, *RESOLUTIONS]),
         )
+        if self._scenario.run.optimizer.muon_precision == "int8":
+            optimizer = replace(optimizer, muon_precision="bf16" if from_step % 2 else "int8")
         return replace(amendment, optimizer=optimizer)

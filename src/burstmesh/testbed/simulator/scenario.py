@@ -101,6 +101,7 @@ def create_scenario(
             gradient_delay=draw([0, 1, 1, 1, 1]),
             gradient_resolution=draw(RESOLUTIONS),
             name="muon" if seed % 4 == 3 else "adamw",
+            muon_precision="int8" if seed % 8 == 7 else "bf16",
         )
     run = RunConfig(
         seed=seed,
