@@ -209,7 +209,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     the whole gradient has arrived, even in a clipped step.
 
     It is off because only "bf16" equals PyTorch's rule. Turn it on for pretraining. See
-    journal/int8-muon.md and journal/convergence.md.
+    journal/int8-muon.md.
     """
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)
