@@ -31,3 +31,8 @@ Between namespaces without delay, a pair has its punched link about 2 s after it
 
 **Wrong guess:** that a lab whose links are all silent has lost its NAT's state. In a mesh of two, that is also what one blocked direct path looks like,
 and the lab then closed its working standby. It now falls back first, and dials everything again only if the standbys are silent too.
+
+## On separate machines
+
+The question that one machine cannot answer: with the recipe's 341M model, sixteen peers and 200 Mbit/s, do all 66 pairs of the twelve labs without an address
+connect directly before step 1 ends, and does the step then reach the link's limit? `cooperative --setup nat`, with one host a lab, is the smallest run that shows it.

@@ -6,6 +6,8 @@ from functools import partial
 
 from benchmarks.cliffs import churn, links, shards, slow_labs
 from benchmarks.harness.report import Report, create_parser, run_scenario
+from burstmesh.data.parallel import get_core_count
+from burstmesh.errors import InputError
 
 CASES = {
     "slow-peer": slow_labs.measure_slow_peer,
@@ -25,9 +27,15 @@ CASES = {
     "long-documents": shards.measure_long_documents,
 }
 TARGET_FRACTION = 0.9
+MIN_CORE_COUNT = 4
+"""With fewer, the machine limits the control, and a disturbance seems to cost little."""
 
 
 def measure_cases(arguments: argparse.Namespace, report: Report) -> None:
+    if (core_count := get_core_count()) < MIN_CORE_COUNT:
+        raise InputError(
+            f"the cases need {MIN_CORE_COUNT} cores, and this process has {core_count}"
+        )
     for name in arguments.parts:
         outcome = CASES[name](arguments)
         report.add_part(name, outcome._asdict())
