@@ -218,6 +218,7 @@ class _PrepareJob:
             for part, contents in self._build_parts(len(state.parts), len(state.groups), texts):
                 self._output.create_state()
                 self._output.write_files(contents)
+                del contents  # Otherwise it stays in memory beside the next part.
                 state.parts.append(part)
                 self._output.save_state()
         return self._finish_group(reader.skipped_record_count, sample_hashes)
@@ -289,6 +290,7 @@ class _PrepareJob:
         ):
             self._output.create_state()
             self._output.write_files(contents)
+            del contents
             parts.append(part)
         return self._finish_group(skipped_record_count, sample_hashes)
 
