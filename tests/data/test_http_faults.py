@@ -208,7 +208,7 @@ def test_rate_limit_header_of_the_hub_is_honoured(hub):
     hub.rate_limit = '"api";r=7;t=900, "resolvers";r=0;t=200'
     for _ in range(2):
         with pytest.raises(UnavailableError, match=r"expires in (1\d\d|200) s"):
-            file.read_range(0, 2)
+            file.read_range(0, 2, is_urgent=True)
     assert len(hub.resolve_requests) == 1
 
 

@@ -54,7 +54,7 @@ def test_input_that_is_replaced_by_one_of_equal_size_is_refused(
 ):
     fetch_range = files.fetch_range
 
-    def fetch_and_replace(filesystem, url, offset, length, file_size=None):
+    def fetch_and_replace(filesystem, url, offset, length, file_size=None, is_urgent=False):
         content = fetch_range(filesystem, url, offset, length, file_size)
         if file_size:
             (tmp_path / "a.txt").write_text("Ferry left. " * 1000)

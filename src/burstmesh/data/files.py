@@ -16,6 +16,7 @@ from burstmesh.data.local_glob import expand_pattern
 from burstmesh.data.parallel import ResultT, map_in_threads
 from burstmesh.data.remote import REQUEST_CONCURRENCY as REQUEST_CONCURRENCY
 from burstmesh.data.remote import (
+    clear_redirects,
     describe_error,
     fetch_entry,
     fetch_range,
@@ -127,13 +128,15 @@ class File:
             current = _stat_file(self.location, self.filesystem, is_refresh=True)
             self.check_version(current, lambda: self.accepts_any_version and reader.verify_ranges())
 
-    def read_range(self, offset: int, length: int) -> bytes:
+    def read_range(self, offset: int, length: int, is_urgent: bool = False) -> bytes:
         """Return exactly `length` bytes from `offset`, or raise UnavailableError.
 
         A local file can be absent or short for a moment too, while it is remounted or copied.
+        With `is_urgent`, as for a step, a long rate limit counts as an outage.
         """
         if self.filesystem:
-            return fetch_range(self.filesystem, self.location, offset, length) if length else b""
+            arguments = (self.filesystem, self.location, offset, length)
+            return fetch_range(*arguments, is_urgent=is_urgent) if length else b""
         try:
             with open(self.location, "rb", buffering=0) as stream:
                 content = os.pread(stream.fileno(), length, offset)
@@ -232,11 +235,12 @@ def list_matches(
     With `is_legacy`, a URL is listed by `fetch_legacy_matches`.
     """
     patterns = list(patterns)
-    backends = {pattern: _open_backend(pattern) for pattern in patterns if is_url(pattern)}
+    backends = {pattern: open_backend(pattern) for pattern in patterns if is_url(pattern)}
     # fsspec keeps a backend, and with it every listing, for the life of the process.
     for filesystem in {id(filesystem): filesystem for filesystem, _ in backends.values()}.values():
         with guard_listing_cache(filesystem):
             filesystem.invalidate_cache()
+        clear_redirects()
 
     def match_pattern(pattern: str) -> list[File]:
         if pattern in backends:
@@ -280,21 +284,26 @@ def find_duplicate(keys: Iterable[Hashable | None]) -> tuple[int, int] | None:
     return None
 
 
-def _read_file_list(file_list: File) -> list[File]:
+def list_file_list_locations(file_list: File) -> Iterator[str]:
     """Each line is a literal path, relative to the directory of `file_list`."""
     is_http = file_list.location.startswith(("http://", "https://"))
-
-    def find_file(name: str) -> File:
-        if file := file_list.find_sibling(quote(name) if is_http else name, file_list.name):
-            return file
-        raise NoMatchError(f"{file_list.location} names {name[:200]!r}, which its directory lacks")
-
     with report_errors(file_list.location):
         lines = file_list.read_range(0, file_list.size).decode("utf-8-sig").splitlines()
-    return list(map_in_threads(find_file, filter(str.strip, lines), REQUEST_CONCURRENCY))
+    directory = file_list.location.removesuffix(file_list.name)
+    return (directory + (quote(name) if is_http else name) for name in filter(str.strip, lines))
 
 
-def _open_backend(url: str) -> tuple[Any, str]:
+def _read_file_list(file_list: File) -> list[File]:
+    def find_file(location: str) -> File:
+        if file := file_list.find_sibling(location, file_list.location):
+            return file
+        name = location.removeprefix(file_list.location.removesuffix(file_list.name))
+        raise NoMatchError(f"{file_list.location} names {name[:200]!r}, which its directory lacks")
+
+    return list(map_in_threads(find_file, list_file_list_locations(file_list), REQUEST_CONCURRENCY))
+
+
+def open_backend(url: str) -> tuple[Any, str]:
     check_url(url)
     with report_errors(url):
         return open_filesystem(url)
@@ -308,7 +317,7 @@ def _match_local_pattern(pattern: str, expands_directories: bool) -> list[File]:
                 paths.update(expand_pattern(os.path.join(glob.escape(directory), "**")))
     except OSError as error:
         raise InputError(f"{pattern}: cannot list {error.filename}: {error.strerror}") from None
-    return [_stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
+    return [stat_listed_file(path) for path in sorted(paths) if not os.path.isdir(path)]
 
 
 def _match_url(
@@ -337,13 +346,13 @@ def _match_url(
     def describe_entry(entry: Entry) -> File:
         location = filesystem.unstrip_protocol(entry["name"])
         if entry.get("size") is None:  # An HTTP directory index has no sizes.
-            return _stat_listed_file(location, filesystem)
+            return stat_listed_file(location, filesystem)
         return _create_remote_file(location, filesystem, entry)
 
     return list(map_in_threads(describe_entry, entries, REQUEST_CONCURRENCY))
 
 
-def _stat_listed_file(location: str, filesystem: Any = None) -> File:
+def stat_listed_file(location: str, filesystem: Any = None) -> File:
     with report_errors(location, "stat"):
         return _stat_file(location, filesystem)
 

@@ -7,6 +7,8 @@ from aiohttp import ClientHandlerType, ClientRequest, ClientResponse
 from fsspec.implementations.http import HTTPFileSystem
 from yarl import URL
 
+from burstmesh.data.http_proxy import create_session
+
 
 class _HubFileSystem(HTTPFileSystem):  # type: ignore[misc]
     protocol = ()
@@ -22,17 +24,18 @@ def create_hub_backend(hub: Any) -> Any:
     authorization, hub_origin = headers.pop("authorization", None), URL(hub.endpoint).origin()
 
     async def set_authorization(request: ClientRequest, send: ClientHandlerType) -> ClientResponse:
-        # trust_env, which selects the proxy, also adds the login in .netrc to every request.
-        request.headers.popall("Authorization", None)
         if authorization and request.url.origin() == hub_origin:
             request.headers["Authorization"] = authorization
         return await send(request)
 
     client_options = {
-        "trust_env": True,
         "middlewares": (set_authorization,),
         "requote_redirect_url": False,  # The Hub redirects to signed URLs.
     }
     return _HubFileSystem(
-        headers=headers, client_kwargs=client_options, retries=0, skip_instance_cache=True
+        headers=headers,
+        client_kwargs=client_options,
+        get_client=create_session,
+        retries=0,
+        skip_instance_cache=True,
     )

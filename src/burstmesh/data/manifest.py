@@ -190,7 +190,9 @@ class Manifest:
         first_block, first_offset = divmod(start, BLOCK_TOKENS)
         block_count = (stop - 1) // BLOCK_TOKENS + 1 - first_block
         for _ in range(_REMOTE_READ_ATTEMPTS if file.filesystem else 1):
-            content = read_blocks(file, array, start - first_offset, block_count * BLOCK_TOKENS)
+            content = read_blocks(
+                file, array, start - first_offset, block_count * BLOCK_TOKENS, is_urgent=True
+            )
             if self.contains_hashes(file_index, first_block, hashes := hash_blocks(content, array)):
                 break
         else:
@@ -248,10 +250,12 @@ def _hash_pages(content: bytes) -> list[bytes]:
     return [blake3(view[offset : offset + _PAGE_BYTES]).digest(16) for offset in offsets]
 
 
-def read_blocks(file: File, array: TokenArray, start: int, token_count: int) -> bytes:
+def read_blocks(
+    file: File, array: TokenArray, start: int, token_count: int, is_urgent: bool = False
+) -> bytes:
     """Return up to `token_count` tokens from token index `start`, as they are stored."""
     length = min(token_count, array.token_count - start) * array.token_bytes
-    return file.read_range(array.offset + start * array.token_bytes, length)
+    return file.read_range(array.offset + start * array.token_bytes, length, is_urgent)
 
 
 def hash_blocks(content: bytes, array: TokenArray) -> bytes:

@@ -1,6 +1,7 @@
 """Requests to fsspec backends: retries, rate limits, and range reads of bounded size."""
 
 import errno
+import logging
 import re
 import threading
 import time
@@ -24,7 +25,10 @@ _RETRY_DELAYS_S = (0.2, 1.0, 3.0)
 _REQUEST_TIMEOUT_S = 10.0
 _METADATA_TIMEOUT_S = 15.0
 _MIN_REQUEST_BYTES_PER_S = 2**14
-_RATE_LIMIT_TIMEOUT_S = 60.0
+_RATE_LIMIT_TIMEOUT_S = 330.0
+"""The Hub counts requests in windows of 300 s."""
+_URGENT_RATE_LIMIT_TIMEOUT_S = 60.0
+_MIN_LOGGED_WAIT_S = 10.0
 _MAX_RETRY_AFTER_S = 3600.0
 # Object stores answer 403 for an absent object if the client may not list the bucket.
 _ABSENT_STATUSES = (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
@@ -36,18 +40,32 @@ _EXHAUSTED_QUOTA = re.compile(r";\s*r=0\s*;[^,]*?\bt=(\d+)")
 _next_request_times: dict[str, float] = {}
 """By host, the monotonic time at which its last Retry-After expires. All threads share it."""
 _HUB_CACHE_LOCK = threading.RLock()
+_hub_redirects: dict[str, Any] = {}
+"""By hf URL, the signed URL of its content. Requests to that do not count against the quota."""
+
+logger = logging.getLogger(__name__)
 
 
 def open_filesystem(url: str) -> tuple[Any, str]:
     """Return the backend for `url`, and the path in it."""
     import fsspec
 
+    from burstmesh.data.http_proxy import create_session
+
     options = {}
     if server := re.search(r"(https?)://[^/]*", url):
         # The HTTP backend's own retries would log the request's headers, and hide a Retry-After.
-        options[server[1]] = fsspec.config.conf.get(server[0], {}) | {"retries": 0}
+        options[server[1]] = fsspec.config.conf.get(server[0], {}) | {
+            "retries": 0,
+            "get_client": create_session,
+        }
     filesystem, path = fsspec.url_to_fs(url, **options)
     return filesystem, path
+
+
+def clear_redirects() -> None:
+    """A signed URL names one version of a file, which a new listing may not describe."""
+    _hub_redirects.clear()
 
 
 def is_http_backend(filesystem: Any) -> bool:
@@ -77,13 +95,23 @@ def guard_listing_cache(filesystem: Any) -> Iterator[None]:
 
 
 def fetch_range(
-    filesystem: Any, url: str, offset: int, length: int, file_size: int | None = None
+    filesystem: Any,
+    url: str,
+    offset: int,
+    length: int,
+    file_size: int | None = None,
+    is_urgent: bool = False,
 ) -> bytes:
     """Return exactly `length` bytes from `offset`, or raise UnavailableError.
 
     With `file_size`, an HTTP response that states another total size is a failure.
     """
-    return _send_request(url, partial(_read_range, filesystem, url, offset, length, file_size))
+    request = partial(_read_range, filesystem, url, offset, length, file_size)
+    if signed_url := _hub_redirects.get(url):
+        with suppress(Exception):  # It may have expired. The Hub then signs another.
+            return request(signed_url)
+        _hub_redirects.pop(url, None)
+    return _send_request(url, request, is_urgent=is_urgent)
 
 
 def fetch_entry(filesystem: Any, url: str, is_refresh: bool = False) -> dict[str, Any]:
@@ -161,12 +189,14 @@ def _send_request(
     url: str,
     request: Callable[[], ResultT],
     is_final: Callable[[Exception], bool] = lambda error: False,
+    is_urgent: bool = False,
 ) -> ResultT:
     if "hf://" in url:
         configure_hub_client()
     host = urlsplit(url).netloc
     delays_s = iter(_RETRY_DELAYS_S)
-    deadline = time.monotonic() + _RATE_LIMIT_TIMEOUT_S
+    timeout_s = _URGENT_RATE_LIMIT_TIMEOUT_S if is_urgent else _RATE_LIMIT_TIMEOUT_S
+    deadline = time.monotonic() + timeout_s
     while True:
         while (wait_s := _next_request_times.get(host, 0.0) - time.monotonic()) > 0:
             if time.monotonic() + wait_s > deadline:
@@ -180,6 +210,9 @@ def _send_request(
             if is_final(error):
                 raise
             if (retry_after_s := _get_retry_after_s(error)) > 0:
+                is_first = _next_request_times.get(host, 0.0) < time.monotonic()
+                if is_first and _MIN_LOGGED_WAIT_S <= retry_after_s < timeout_s:
+                    logger.warning("%s: waiting %.0f s for the rate limit", url, retry_after_s)
                 retry_time = time.monotonic() + min(retry_after_s, _MAX_RETRY_AFTER_S)
                 _next_request_times[host] = max(_next_request_times.get(host, 0.0), retry_time)
             elif (delay_s := next(delays_s, None)) is not None:
@@ -284,21 +317,31 @@ async def _send_get(filesystem: Any, url: str, headers: dict[str, str]) -> Any:
 
 
 def _read_range(
-    filesystem: Any, url: str, offset: int, length: int, file_size: int | None
+    filesystem: Any,
+    url: str,
+    offset: int,
+    length: int,
+    file_size: int | None,
+    signed_url: Any = None,
 ) -> bytes:
     from fsspec import AbstractFileSystem
     from fsspec.asyn import AsyncFileSystem
 
     from burstmesh.data.hub_backend import create_hub_backend
 
+    async def check_response(response: Any) -> None:
+        await _check_range_response(offset, length, file_size, response)
+        if url.startswith("hf://") and response.url != filesystem.encode_url(request_url):
+            _hub_redirects[url] = response.url
+
     # By keyword: the second positional parameter of cat_file in s3fs is version_id.
     options: dict[str, Any] = {"start": offset, "end": offset + length}
     request_url = url
     if url.startswith("hf://"):
         # The Hub's own client reads a response of any size into memory.
-        filesystem, request_url = create_hub_backend(filesystem), filesystem.url(url)
+        filesystem, request_url = create_hub_backend(filesystem), signed_url or filesystem.url(url)
     if is_http_backend(filesystem):
-        options["raise_for_status"] = partial(_check_range_response, offset, length, file_size)
+        options["raise_for_status"] = check_response
         # A server that compresses a response ignores the range, or applies it to the encoding.
         options["headers"] = filesystem.kwargs.get("headers", {}) | {"Accept-Encoding": "identity"}
         options["auto_decompress"] = not _is_compressed_file(url)

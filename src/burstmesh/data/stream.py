@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.locations import is_url
 from burstmesh.config.run import RunConfig
+from burstmesh.data.assumed_files import assume_files
 from burstmesh.data.constant_runs import check_constant_runs
 from burstmesh.data.files import REQUEST_CONCURRENCY, File, NoMatchError
 from burstmesh.data.formats import (
@@ -220,6 +221,8 @@ class TokenStream:
         patterns = self.split.patterns
         if not any(map(is_url, patterns)):
             return list_token_files(patterns), False
+        if assumed_files := assume_files(patterns, self._entries):
+            return assumed_files, False
         try:
             files = list_token_files(patterns)
         except NoMatchError:

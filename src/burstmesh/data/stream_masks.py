@@ -8,6 +8,7 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
+from burstmesh.data.assumed_files import has_sampled_sizes
 from burstmesh.data.files import REQUEST_CONCURRENCY, File
 from burstmesh.data.formats import CHAT_FORMAT, INDEX_SUFFIX, MASK_SUFFIX, find_companion
 from burstmesh.data.manifest import Manifest
@@ -41,7 +42,13 @@ class StreamMasks:
                 )
             return entry_indices[key], companion
 
-        companions = map_in_threads(open_companion, entry_indices, REQUEST_CONCURRENCY)
+        companions = [
+            (i, File(files[k].location + suffix, manifest.entries[i].size, files[k].filesystem))
+            for (k, suffix), i in entry_indices.items()
+        ]
+        remote_files = [file for _, file in companions if file.filesystem]
+        if len(remote_files) < len(companions) or not has_sampled_sizes(remote_files):
+            companions = list(map_in_threads(open_companion, entry_indices, REQUEST_CONCURRENCY))
         self._companions = dict(zip(entry_indices, companions, strict=True))
         self.has_masks = bool(self._companions)
         is_chat = [array.format == CHAT_FORMAT for array in self._arrays]

@@ -16,7 +16,7 @@ from burstmesh.errors import InputError
 from burstmesh.model.huggingface.export import export_model, set_position_limit
 from burstmesh.model.huggingface.output_files import FILE_NAMES, stage_export
 from burstmesh.model.huggingface.provenance import Provenance, hash_tokenizer
-from burstmesh.model.huggingface.separator import SourceFormat
+from burstmesh.model.huggingface.separator import SourceFormat, iterate_prepared_corpora
 from burstmesh.model.huggingface.tokenizer import (
     GenerationSettings,
     export_tokenizer,
@@ -132,7 +132,8 @@ def _find_trained_tokenizer(
 ) -> str | Tokenizer | None:
     """Return the run's tokenizer, unless what is at its location may have been replaced."""
     # The tokenizer of an earlier export may be the last copy of a deleted corpus's.
-    source = find_tokenizer_source(run, (output_directory / TOKENIZER_FILE_NAME).exists())
+    corpora = iterate_prepared_corpora(run, (output_directory / TOKENIZER_FILE_NAME).exists())
+    source = find_tokenizer_source(run, corpora)
     name = source if isinstance(source, str) else "the tokenizer beside the corpus"
     if expected_digest and not source:
         raise InputError("the one that the run began with is no longer at its location")

@@ -70,7 +70,7 @@ def record_provenance(
     """
     function_sample = get_function_sample(run)
     stored = read_provenance(directory, fingerprint)
-    provenance = stored or _describe_inputs(run, fingerprint)
+    provenance = stored or _describe_inputs(run, fingerprint, corpus)
     if stored and has_steps:
         check_stored_function(run, directory, fingerprint, function_sample)
     else:
@@ -89,14 +89,16 @@ def record_provenance(
     corpus.added_streams.on_open = record_added_source
 
 
-def _describe_inputs(run: RunConfig, fingerprint: bytes) -> Provenance:
+def _describe_inputs(run: RunConfig, fingerprint: bytes, corpus: Corpus) -> Provenance:
     tokenizer_digest = base_generation = None
     if base := run.model.init_from:
         with suppress(InputError):
             base_generation = read_generation_settings(base)
             cache_export_files(base)
+    streams = (stream for stream in corpus.streams if not stream.split.is_held_out)
+    corpora = (item for stream in streams for item in find_prepared_corpora(stream.files))
     with suppress(InputError):
-        if source := find_tokenizer_source(run):
+        if source := find_tokenizer_source(run, corpora):
             tokenizer_digest = hash_tokenizer(source)
     return Provenance(
         fingerprint=fingerprint.hex(),

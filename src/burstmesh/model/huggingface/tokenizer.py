@@ -14,7 +14,7 @@ import logging
 import os
 import re
 import shutil
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -37,7 +37,7 @@ from burstmesh.config.pretrained import (
 )
 from burstmesh.config.run import RunConfig
 from burstmesh.data.chat_template import read_chat_template
-from burstmesh.data.prepare_state import ChatFormat
+from burstmesh.data.prepare_state import ChatFormat, PreparedCorpus
 from burstmesh.data.tokenizer import (
     describe_tokenizer_difference,
     get_class_defaults,
@@ -53,7 +53,6 @@ from burstmesh.model.huggingface.separator import (
     check_vocabulary,
     find_document_format,
     get_prefix_ids,
-    iterate_prepared_corpora,
 )
 
 TOKENIZER_FILE_NAMES = (
@@ -138,15 +137,17 @@ def read_generation_settings(source: str) -> GenerationSettings:
     return _SourceFiles(source).read_generation_settings()
 
 
-def find_tokenizer_source(run: RunConfig, needs_corpus: bool = False) -> str | Tokenizer | None:
-    """Return `data.tokenizer`, or else the tokenizer of `init_from`, or else that of `prepare`."""
+def find_tokenizer_source(
+    run: RunConfig, corpora: Iterator[PreparedCorpus]
+) -> str | Tokenizer | None:
+    """Return `data.tokenizer`, or else the tokenizer of `init_from`, or else that of `corpora`."""
     source, base = run.data.tokenizer, run.model.init_from
     if source:
         return base if base and _is_copy_of_base(source, base) else source
     if base and _SourceFiles(base).has_tokenizer:
         return base
     # The run names no tokenizer, so it may have none, and its corpus may have been deleted.
-    return next((corpus.tokenizer for corpus in iterate_prepared_corpora(run, needs_corpus)), None)
+    return next((corpus.tokenizer for corpus in corpora), None)
 
 
 def _is_copy_of_base(source: str, base: str) -> bool:
