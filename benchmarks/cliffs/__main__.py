@@ -18,8 +18,12 @@ CASES = {
     "short-lived-1.5": partial(churn.measure_short_lived_workers, lifetime_shards=1.5),
     "short-lived-1": partial(churn.measure_short_lived_workers, lifetime_shards=1),
     "nat": links.measure_nat,
+    "symmetric-nats": links.measure_symmetric_nats,
     "slow-uplinks": links.measure_slow_uplinks,
     "loss-0.1": partial(links.measure_lossy_wan, loss_fraction=0.001),
+    "loss-0.1-cubic": partial(
+        links.measure_lossy_wan, loss_fraction=0.001, congestion_control="cubic"
+    ),
     "loss-1": partial(links.measure_lossy_wan, loss_fraction=0.01),
     "unequal-masks": shards.measure_unequal_masks,
     "long-documents": shards.measure_long_documents,

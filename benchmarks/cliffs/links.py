@@ -19,6 +19,16 @@ def measure_nat(arguments: argparse.Namespace) -> Outcome:
     return compare_steps(control, _measure_mesh(arguments, "nat", wan, ["dropping NAT"] * 6), 1.0)
 
 
+def measure_symmetric_nats(arguments: argparse.Namespace) -> Outcome:
+    """Two of those six NATs are symmetric, so the two relays forward 9 of the 28 links."""
+    wan = WanSettings(megabits_per_s=8, queue_s=0.1)
+    control = _measure_mesh(arguments, "control", wan)
+    kinds = ["dropping NAT"] * 4 + ["symmetric NAT"] * 2
+    # With equal owners, a relay moves the bytes of its own 7 links, and twice those of 4.5 others.
+    ideal = min(1.0, control.step_s * wan.megabits_per_s / (MEAN_UPLOAD_MEGABITS * 16 / 7))
+    return compare_steps(control, _measure_mesh(arguments, "symmetric", wan, kinds), ideal)
+
+
 def measure_slow_uplinks(arguments: argparse.Namespace) -> Outcome:
     """Each uplink has a fifth of its downlink's rate."""
     control = _measure_mesh(arguments, "control", symmetric := WanSettings(queue_s=0.1))
@@ -38,13 +48,17 @@ def _measure_mesh(
         return mesh.measure_steps(name, 12)
 
 
-def measure_lossy_wan(arguments: argparse.Namespace, loss_fraction: float) -> Outcome:
-    """Four labs, two without an address, are 100 ms apart. Steps wait only for the exchange."""
+def measure_lossy_wan(
+    arguments: argparse.Namespace, loss_fraction: float, congestion_control: str | None = None
+) -> Outcome:
+    """Four labs, two behind NATs, are 100 ms apart. Steps wait only for the exchange."""
     settings = MeshSettings(
         host_counts=(0,) * 4,
         host=HostSettings(worker_memory="512MiB"),
         wan=WanSettings(megabits_per_s=100, round_trip_s=0.1, queue_s=0.1),
         address_count=2,
+        router_kinds=["dropping NAT"] * 2,
+        congestion_control=congestion_control,
         warm_up_steps=8,
         sequences=8,
         model={"layers": 4, "width": 384, "heads": 6, "context_length": 32},

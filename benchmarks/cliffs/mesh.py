@@ -19,7 +19,7 @@ from benchmarks.cliffs.hosts import Host, HostSettings, set_quota
 from benchmarks.cliffs.wan import Wan, WanSettings
 from benchmarks.harness.accounting import create_cgroup, get_cgroup_prefix
 from benchmarks.harness.mesh import check_checksums
-from benchmarks.harness.nat import configure_router, write_sysctl
+from benchmarks.harness.nat import configure_router
 from benchmarks.harness.report import format_json
 from benchmarks.machines.processes import check_child, run_child
 from benchmarks.machines.records import create_empty_directory
@@ -51,7 +51,7 @@ class MeshSettings:
     router_kinds: Sequence[str] = ()
     """Of the last labs. See `benchmarks.harness.nat`."""
     congestion_control: str | None = None
-    """The default of the peers' hosts."""
+    """If set, the peers can select no other."""
     peer_cores: float | None = None
     """The CPU quota of each peer after step 1."""
     warm_up_steps: int = 6
@@ -119,7 +119,7 @@ class Mesh:
         for site, kind in zip(self.wan.sites[::-1], settings.router_kinds[::-1], strict=False):
             configure_router(site.router, kind)
         for host in self.peer_hosts if settings.congestion_control else ():
-            write_sysctl(host.namespace, "ipv4/tcp_congestion_control", settings.congestion_control)
+            host.lock_congestion_control(settings.congestion_control)
         self._addresses = [f"{host.address}:{PEER_PORT}" for host in self.peer_hosts]
         self._create_directories(self._write_run(arguments.directory), arguments.keep_data)
         self._peers = [self._start_peer(index) for index in range(lab_count)]

@@ -40,7 +40,7 @@ def run_in_namespace(namespace: Namespace, *command: str, text: str = "") -> Non
     subprocess.run([*namespace.command_prefix, *command], input=text, text=True, check=True)
 
 
-def write_sysctl(namespace: Namespace, name: str, value: object) -> None:
+def write_sysctl(namespace: Namespace, name: str, value: int) -> None:
     run_in_namespace(namespace, "sh", "-c", f"echo {value} > /proc/sys/net/{name}")
 
 

@@ -90,6 +90,12 @@ class Host:
     namespace: Namespace
     address: str
 
+    def lock_congestion_control(self, name: str) -> None:
+        """Let connections on the default route use only that algorithm, even those of root."""
+        command = [*self.namespace.command_prefix, "ip", "route", "show", "default"]
+        route = subprocess.check_output(command, text=True).strip()
+        self.namespace.run_batch("ip", [f"route change {route} congctl lock {name}"])
+
 
 class Network:
     def __init__(self, mtu: int = MTU, address: ipaddress.IPv4Address = ROUTER_ADDRESS) -> None:

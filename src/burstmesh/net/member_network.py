@@ -31,8 +31,6 @@ class MemberNetwork:
 
     def set_members(self, members: Sequence[Member], membership_step: int) -> None:
         self.transport.set_members(members)
-        # A relay's link has a standing queue, in which BBR starves flows (journal/relays.md).
-        self.transport.avoids_bbr = sum(not member.address for member in members) > 1
         self.relays.set_members(members, membership_step)
 
     def close(self) -> None:

@@ -187,7 +187,7 @@ class RelayServer:
         Both directions postpone `silence`, since a guest sends nothing during its download.
         """
         loop = asyncio.get_running_loop()
-        sockets.avoid_bbr(destination)
+        sockets.select_congestion_control(destination)
         while not silence.expired():
             silence.reschedule(loop.time() + SILENCE_TIMEOUT_FACTOR * self._timeout_s)
             if not (data := await loop.sock_recv(source, BUFFER_BYTES)):

@@ -34,7 +34,7 @@ NEXT_ADDRESS_DELAY_S = 0.5
 """After this, a host's next address is tried beside the earlier ones, which may be filtered."""
 
 _SIOCGIFADDR = 0x8915
-_MAX_RENO_RTT_S = 0.02
+_MAX_RENO_RTT_S, _MIN_BBR_RTT_S = 0.02, 0.005
 _CONGESTION_NAME_BYTES = 16
 _TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
 """From Linux's headers. A Python built against old ones, as conda-forge's is, lacks the names."""
@@ -43,6 +43,8 @@ _TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
 _TCP_INFO = struct.Struct("=68xI")
 # The same, up to tcpi_bytes_received.
 _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
+# The same, up to tcpi_min_rtt in microseconds.
+_TCP_MIN_RTT_INFO = struct.Struct("=148xI")
 # Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
 _INTERFACE_ADDRESS = struct.Struct("=16s4x4s16x")
 # Linux's struct ucred: the process, user and group ids.
@@ -222,7 +224,21 @@ def avoid_bbr(connection: socket.socket) -> None:
                 connection.setsockopt(*option, name)
 
 
-def set_tuning_option(connection: socket.socket, level: int, option: int, value: int) -> None:
+def select_congestion_control(connection: socket.socket) -> None:
+    """For a connection between labs. See journal/congestion-control.md.
+
+    On a long path, random loss slows CUBIC but not BBR. On a short one, BBR's window is too small
+    for the queue that other flows keep.
+    """
+    if _read_tcp_info(connection, _TCP_MIN_RTT_INFO) / 1e6 < _MIN_BBR_RTT_S:
+        avoid_bbr(connection)
+    else:
+        set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+def set_tuning_option(
+    connection: socket.socket, level: int, option: int, value: int | bytes
+) -> None:
     """Set an option that affects only speed. A sandbox's kernel, such as gVisor, may refuse it."""
     with contextlib.suppress(OSError):
         connection.setsockopt(level, option, value)

@@ -94,8 +94,6 @@ class Transport:
         """Returns whether it has taken ownership of the connection."""
         self.is_worker_deferred: Callable[[RemoteCertificate], bool] = lambda certificate: False
         """While this is true, that worker's handshake gets no reply, as if the peer were down."""
-        self.avoids_bbr = False
-        """Applies `WireProtocol.avoids_bbr` to all streams of later links to members."""
         self._process_id = os.urandom(8)
         self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
@@ -580,9 +578,9 @@ class Transport:
                 other.close()
             elif is_same_process and is_replacement:
                 other.hand_over(link)
-        if link.remote.role == "member" and self.avoids_bbr:
+        if link.remote.role == "member" and self.credential.is_member:
             for stream in link.streams.values():
-                sockets.avoid_bbr(stream.connection.socket)
+                sockets.select_congestion_control(stream.connection.socket)
         link.open(timeout_s)
 
     def _activate_standby(self, closed_link: SocketLink) -> None:
