@@ -188,6 +188,8 @@ class LinkReport(_Report, frozen=True):
     """The time in which the peer reaches a majority."""
     relay_names: dict[str, str] = msgspec.field(default_factory=dict)
     """For each member whose link is relayed, `LinkStatistics.relay_name`."""
+    loss_limited_names: tuple[str, ...] = ()
+    """The members to which more streams would send faster."""
 
 
 class RateReport(_Report, frozen=True):

@@ -64,6 +64,7 @@ class Neighbors:
         self.reachable: dict[str, Heartbeat] = {}
         self.timeout_s = MIN_TIMEOUT_S
         """The longest silence that any link was allowed at the latest tick."""
+        self.loss_limited_names: tuple[str, ...] = ()
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}
@@ -80,6 +81,7 @@ class Neighbors:
             tick_interval_s=self._tick_interval_s,
             round_trip_s=self.estimate_round_trip_s(majority),
             relay_names=self.get_relay_names(),
+            loss_limited_names=self.loss_limited_names,
         )
 
     def get_relay_names(self) -> dict[str, str]:

@@ -16,6 +16,7 @@ class Hello(msgspec.Struct, tag=True):
     fields: dict[str, str]
     link_id: bytes
     stream_index: Annotated[int, msgspec.Meta(ge=0)]
+    """Above `bulk_stream_count`, it adds a stream to an open link."""
     bulk_stream_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_BULK_STREAM_COUNT)]
     note: bytes = b""
     sample: bytes = b""

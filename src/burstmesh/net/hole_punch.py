@@ -91,6 +91,11 @@ class HolePuncher:
         for task in self._attempts.values():
             task.cancel()
 
+    def add_streams(self, link: SocketLink, count: int) -> None:
+        """Punch further streams of an outbound link, unless an attempt is in progress."""
+        if self._attempts[key := (link.remote.name, True)].done():
+            self._attempts[key] = start_task(self._make_offer(link, count))
+
     def handle_open(self, link: Link) -> None:
         assert isinstance(link, SocketLink)
         if not link.is_outbound:
@@ -121,10 +126,12 @@ class HolePuncher:
                 due.append(link)
         due.sort(key=lambda link: self._failure_counts[link.remote.name])
         for link in due[: MAX_CONCURRENT_ATTEMPTS - len(busy_names)]:
-            self._attempts[link.remote.name, True] = start_task(self._make_offer(link))
+            attempt = self._make_offer(link, link.bulk_stream_count + 1)
+            self._attempts[link.remote.name, True] = start_task(attempt)
 
-    async def _make_offer(self, relayed: SocketLink) -> None:
-        index = self._failure_counts[name := relayed.remote.name]
+    async def _make_offer(self, current: SocketLink, stream_count: int) -> None:
+        """Replace the link `current`, or add to it if it is punched already."""
+        index = self._failure_counts[name := current.remote.name]
         relay_names = self._relays.list_relays(name)
         relay_name = relay_names[index % len(relay_names)] if relay_names else None
         link = self._relays.open_link(name, PUNCH_PROTOCOL, self, 0, relay_name)
@@ -133,7 +140,7 @@ class HolePuncher:
             while not (link.is_open or link.close_reason):
                 await asyncio.sleep(POLL_INTERVAL_S)
             family = socket.AF_INET if index % 2 else socket.AF_INET6
-            ports = await self._open_ports(link, relayed.bulk_stream_count + 1, family, cleanups)
+            ports = await self._open_ports(link, stream_count, family, cleanups)
             link.send(PunchOffer(index, [port.endpoints for port in ports]))
             _select_targets(ports, await self._receive(link, PunchOffer))
             link.send(PunchReady())
@@ -142,7 +149,11 @@ class HolePuncher:
             async def open_socket() -> socket.socket:
                 return connections.pop().dup()
 
-            direct = self._relays.replace_link(relayed, open_socket)
+            if current.is_punched:
+                tasks = self._transport.add_streams(current, stream_count, open_socket)
+                await asyncio.gather(*tasks, return_exceptions=True)
+                return
+            direct = self._relays.replace_link(current, open_socket)
             while not direct.is_open:
                 if direct.close_reason:
                     raise ConnectionError(direct.close_reason)

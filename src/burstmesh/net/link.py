@@ -94,7 +94,7 @@ class SocketLink:
         self._messages, self._payloads = FrameQueue(), FrameQueue()
         self._payload_streams: list[Stream] = []
         self._bulk_threads = bulk_threads
-        """None if the streams stay on the event thread, and once they have left it."""
+        """None if the streams stay on the event thread."""
         self._has_bulk_data = self._has_new_payloads = False
         self._is_flush_scheduled = False
         self._timer = self.loop.call_later(protocol.timeout_s, self.abort, "connecting timed out")
@@ -116,8 +116,10 @@ class SocketLink:
         self, stream_index: int, connection: Connection, certificate: RemoteCertificate
     ) -> None:
         parser = FrameParser(self.protocol, self.on_credential_update is not None)
-        self.streams[stream_index] = Stream(self, connection, parser)
+        stream = self.streams[stream_index] = Stream(self, connection, parser)
         self.certificates.append(certificate)
+        if self.is_open:
+            self._start_stream(stream, carries_payloads=True)
 
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
@@ -135,24 +137,27 @@ class SocketLink:
             elif ipaddress.ip_address(self.local_host).is_loopback:
                 self.local_host = find_network_host() or self.local_host
         self.is_open = True
-        self._payload_streams = [s for s in self.streams.values() if s is not control] or [control]
         control.writer.queues.append(self._messages)
-        for stream in self._payload_streams:
-            stream.writer.queues.append(self._payloads)
         for stream in self.streams.values():
-            # A worker's messages can announce sums in shared memory.
-            is_bulk = stream in self._payload_streams or self.remote.role == "worker"
-            stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
-            stream.reader.start_reading()
+            self._start_stream(stream, stream is not control or len(self.streams) == 1)
         self._timer.cancel()
         self._timer = self.loop.call_later(
             timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
         )
         if self.remote.role == "worker":
             self.set_expiry(min(certificate.expiry_time for certificate in self.certificates))
-        self._schedule_flush()
         if not self.is_standby:
             self.activate()
+
+    def _start_stream(self, stream: Stream, carries_payloads: bool) -> None:
+        if carries_payloads:
+            self._payload_streams.append(stream)
+            stream.writer.queues.append(self._payloads)
+        # A worker's messages can announce sums in shared memory.
+        is_bulk = carries_payloads or self.remote.role == "worker"
+        stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
+        stream.reader.start_reading()
+        self._schedule_flush()
 
     def activate(self) -> None:
         """Pass an open link to its handler."""
@@ -263,7 +268,7 @@ class SocketLink:
                 self.successor.deliver_message(message, payload)
                 return
             self.activate()
-        if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
+        if not self._has_bulk_data and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
             self._has_bulk_data = True
             self._schedule_flush()
         if self.on_credential_update and isinstance(message, CredentialUpdate):
@@ -297,8 +302,8 @@ class SocketLink:
         self._is_flush_scheduled = False
         if self._bulk_threads and self._has_bulk_data:
             for stream in self._payload_streams:
-                stream.move_to_threads(self._bulk_threads)
-            self._bulk_threads = None
+                if stream.reader.loop is self.loop:
+                    stream.move_to_threads(self._bulk_threads)
         has_payloads, self._has_new_payloads = self._has_new_payloads, False
         for index, stream in self.streams.items():
             if self.is_open and (has_payloads or index == 0):

@@ -6,6 +6,7 @@ from pathlib import Path
 from burstmesh.config.members import FOUNDERS_FILE_NAME, Member, load_fork_id
 from burstmesh.net.credential import Credential
 from burstmesh.net.hole_punch import HolePuncher
+from burstmesh.net.link import SocketLink
 from burstmesh.net.relay_client import RelayClient
 from burstmesh.net.relay_founders import load_signed_founders
 from burstmesh.net.relay_protocol import create_relay_protocol
@@ -32,6 +33,9 @@ class MemberNetwork:
     def set_members(self, members: Sequence[Member], membership_step: int) -> None:
         self.transport.set_members(members)
         self.relays.set_members(members, membership_step)
+
+    def add_streams(self, link: SocketLink, count: int) -> None:
+        (self.puncher if link.is_punched else self.transport).add_streams(link, count)
 
     def close(self) -> None:
         self.puncher.close()

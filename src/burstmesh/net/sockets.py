@@ -45,6 +45,8 @@ _TCP_INFO = struct.Struct("=68xI")
 _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
 # The same, up to tcpi_min_rtt in microseconds.
 _TCP_MIN_RTT_INFO = struct.Struct("=148xI")
+# Its tcpi_unacked, tcpi_rtt, tcpi_snd_ssthresh, tcpi_snd_cwnd and tcpi_min_rtt.
+_TCP_WINDOW_INFO = struct.Struct("=24xI40xI4xII64xI")
 # Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
 _INTERFACE_ADDRESS = struct.Struct("=16s4x4s16x")
 # Linux's struct ucred: the process, user and group ids.
@@ -242,6 +244,19 @@ def set_tuning_option(
     """Set an option that affects only speed. A sandbox's kernel, such as gVisor, may refuse it."""
     with contextlib.suppress(OSError):
         connection.setsockopt(level, option, value)
+
+
+def is_limited_by_loss(connection: socket.socket) -> bool:
+    """Return whether a loss has shrunk the window, which is full although the path has no queue."""
+    with contextlib.suppress(OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_WINDOW_INFO.size)
+        in_flight, rtt_us, threshold, window, min_rtt_us = _TCP_WINDOW_INFO.unpack(info)
+        name = connection.getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_CONGESTION, _CONGESTION_NAME_BYTES
+        )
+        is_window_full = threshold <= window <= in_flight * 1.5 and not name.startswith(b"bbr")
+        return bool(is_window_full and _MIN_BBR_RTT_S * 1e6 < rtt_us < 1.2 * min_rtt_us)
+    return False
 
 
 def measure_round_trip(connection: socket.socket) -> float:

@@ -43,6 +43,7 @@ from burstmesh.net.credential import (
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.handshake import (
     HANDSHAKE,
+    MAX_BULK_STREAM_COUNT,
     WIRE_VERSION,
     CircuitRequest,
     Endpoint,
@@ -99,7 +100,9 @@ class Transport:
         self._handshake_timeout_s = handshake_timeout_s
         self._services: dict[tuple[Role, str], tuple[WireProtocol, LinkHandler]] = {}
         self._links: dict[SocketLink, list[asyncio.Task[None]]] = {}
-        self._incomplete_links: dict[tuple[bytes, bytes, int], SocketLink] = {}
+        self._inbound_links: dict[tuple[bytes, bytes, int], SocketLink] = {}
+        self._dials: dict[SocketLink, tuple[str, SocketOpener, Hello]] = {}
+        """The address of each outbound link, the source of its sockets, and its last Hello."""
         self._handshakes: dict[asyncio.Task[None], None] = {}
         self._listener_tasks: list[asyncio.Task[None]] = []
         self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
@@ -201,28 +204,36 @@ class Transport:
         link.is_proxied = not open_socket and bool(self._select_proxy_url(address, remote.role))
         open_socket = open_socket or partial(self._open_socket, address, remote.role)
         link.is_standby, link.bulk_stream_count = is_standby, bulk_stream_count
-        link_id, fields = os.urandom(16), dict(protocol.fields)
         note = self.create_note(remote.name) if remote.role == "member" else b""
-        hellos = [
-            Hello(
-                WIRE_VERSION,
-                protocol.name,
-                fields,
-                link_id,
-                index,
-                bulk_stream_count,
-                note,
-                protocol.sample,
-                is_standby,
-                is_replacement,
-                self._process_id,
-            )
-            for index in range(bulk_stream_count + 1)
-        ]
-        self._links[link] = [
-            start_task(self._dial_stream(address, open_socket, link, hello)) for hello in hellos
-        ]
+        hello = Hello(
+            WIRE_VERSION,
+            protocol.name,
+            dict(protocol.fields),
+            os.urandom(16),
+            -1,
+            bulk_stream_count,
+            note,
+            protocol.sample,
+            is_standby,
+            is_replacement,
+            self._process_id,
+        )
+        self._links[link], self._dials[link] = [], (address, open_socket, hello)
+        self.add_streams(link, bulk_stream_count + 1)
         return link
+
+    def add_streams(
+        self, link: SocketLink, count: int, open_socket: SocketOpener | None = None
+    ) -> list[asyncio.Task[None]]:
+        """Dial further streams of an outbound link. Once it is open, their failure is harmless."""
+        tasks = []
+        for _ in range(count if link in self._dials else 0):
+            address, opener, hello = self._dials[link]
+            hello = msgspec.structs.replace(hello, stream_index=hello.stream_index + 1)
+            self._dials[link] = address, opener, hello
+            tasks.append(start_task(self._dial_stream(address, open_socket or opener, link, hello)))
+            self._links[link].append(tasks[-1])
+        return tasks
 
     def _select_proxy_url(self, address: str, remote_role: Role) -> str | None:
         """Workers share a network, so only a link that may leave it uses the proxy."""
@@ -397,6 +408,8 @@ class Transport:
             link.on_credential_update = self._apply_credential_update
         elif link.remote.role == "worker" and is_member and self.revocations != Revocations():
             link.send_credential_update(self.revocations)
+        if link.remote.role == "member" and is_member:
+            sockets.select_congestion_control(connection.socket)
         is_local = sockets.is_local(connection.socket)
         link.add_connection(
             index, connection.remove_encryption() if is_local else connection, certificate
@@ -426,12 +439,13 @@ class Transport:
             self._add_stream(link, hello.stream_index, connection, certificate)
             connection = None
         except (OSError, ProtocolError) as error:
-            link.is_refused = isinstance(error, ssl.SSLError | ProtocolError)
-            link.abort(f"{address}: {_describe_error(error)}")
+            if not link.is_open:
+                link.is_refused = isinstance(error, ssl.SSLError | ProtocolError)
+                link.abort(f"{address}: {_describe_error(error)}")
         finally:
             if connection:
                 connection.socket.close()
-        if len(link.streams) > hello.bulk_stream_count:
+        if len(link.streams) > hello.bulk_stream_count and not link.is_open:
             self.refusals.pop(link.remote.name, None)
             self._open_link(link, reply.timeout_s, reply.process_id, hello.is_replacement)
 
@@ -504,13 +518,12 @@ class Transport:
                 await connection.send_message(
                     HANDSHAKE, Welcome(protocol.timeout_s, self._process_id)
                 )
-            key = (certificate.der, hello.link_id, hello.bulk_stream_count)
-            link = self._incomplete_links.get(key)
+            link = self._inbound_links.get(key := _get_link_key(certificate, hello))
             if link is None:
                 link = self._create_link(remote, protocol, handler, is_outbound=False)
                 link.relay_name, link.is_standby = relay_name, hello.is_standby
                 link.is_punched, link.bulk_stream_count = is_punched, hello.bulk_stream_count
-                self._incomplete_links[key] = link
+                self._inbound_links[key] = link
                 self._links[link] = []
             self._add_stream(link, hello.stream_index, connection, certificate)
             is_adopted = True
@@ -523,8 +536,7 @@ class Transport:
         finally:
             if not is_adopted:
                 plain_connection.close()
-        if len(link.streams) > hello.bulk_stream_count:
-            del self._incomplete_links[key]
+        if link.streams.keys() >= set(range(hello.bulk_stream_count + 1)) and not link.is_open:
             self.refusals.pop(source, None)
             self.refusals.pop(host, None)
             self._open_link(link, protocol.timeout_s, hello.process_id, hello.is_replacement)
@@ -535,7 +547,13 @@ class Transport:
         if self._is_revoked(remote, certificate):
             is_foreign = certificate.is_of_other_fork(self.revocations)
             return "it is for another fork of the run, so here " * is_foreign + REVOKED_REASON
-        if not isinstance(hello, Hello) or hello.stream_index > hello.bulk_stream_count:
+        link = isinstance(hello, Hello) and self._inbound_links.get(
+            _get_link_key(certificate, hello)
+        )
+        is_extensible = link and link.is_open and remote.role == "member"
+        if not isinstance(hello, Hello) or hello.stream_index > (
+            MAX_BULK_STREAM_COUNT if is_extensible else hello.bulk_stream_count
+        ):
             return "the first message is not a valid Hello"
         own_fields: Mapping[str, str] = {"wire_version": str(WIRE_VERSION)}
         remote_fields = {"wire_version": str(hello.version)}
@@ -578,9 +596,6 @@ class Transport:
                 other.close()
             elif is_same_process and is_replacement:
                 other.hand_over(link)
-        if link.remote.role == "member" and self.credential.is_member:
-            for stream in link.streams.values():
-                sockets.select_congestion_control(stream.connection.socket)
         link.open(timeout_s)
 
     def _activate_standby(self, closed_link: SocketLink) -> None:
@@ -596,8 +611,9 @@ class Transport:
             link.loop.call_soon(self._activate_standby, link)
         for task in self._links.pop(link):
             task.cancel()
-        for key in [key for key, other in self._incomplete_links.items() if other is link]:
-            del self._incomplete_links[key]
+        self._dials.pop(link, None)
+        for key in [key for key, other in self._inbound_links.items() if other is link]:
+            del self._inbound_links[key]
         sent_bytes, received_bytes = self._closed_byte_counts
         self._closed_byte_counts = (
             sent_bytes + link.sent_bytes,
@@ -610,6 +626,10 @@ def start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
     task = asyncio.create_task(coroutine)
     task.add_done_callback(lambda task: task.cancelled() or task.result())
     return task
+
+
+def _get_link_key(certificate: RemoteCertificate, hello: Hello) -> tuple[bytes, bytes, int]:
+    return certificate.der, hello.link_id, hello.bulk_stream_count
 
 
 def _describe_error(error: Exception) -> str:

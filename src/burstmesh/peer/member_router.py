@@ -8,8 +8,8 @@ from collections import Counter
 from burstmesh.config.members import Member
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
-from burstmesh.net.relay_client import RelayClient
-from burstmesh.net.transport import Transport
+from burstmesh.net.member_network import MemberNetwork
+from burstmesh.peer.stream_scaler import StreamScaler
 from burstmesh.runtime import Identity, Link, LinkStatistics
 
 logger = logging.getLogger(__name__)
@@ -27,11 +27,10 @@ RELAYS_PER_LINK = 4
 class MemberRouter:
     """Dials a second route beside the present one. The link that opens replaces the other."""
 
-    def __init__(
-        self, node: MeshNode, transport: Transport, relays: RelayClient, protocol: WireProtocol
-    ) -> None:
-        self._node, self._transport = node, transport
-        self._relays, self._protocol = relays, protocol
+    def __init__(self, node: MeshNode, network: MemberNetwork, protocol: WireProtocol) -> None:
+        self._node, self._transport = node, network.transport
+        self._relays, self._protocol = network.relays, protocol
+        self._scaler = StreamScaler(node.neighbors, network)
         self._indirect_ticks: dict[str, int] = {}
         """For how long each other member has had no direct link."""
         self._usable_names: set[str] = set()
@@ -42,7 +41,7 @@ class MemberRouter:
         self._silent_ticks: dict[str, int] = {}
         self._progress: dict[Link, tuple[int, int]] = {}
         """The bytes that TCP has moved on each link, and the ticks since they last changed."""
-        relays.is_relay_needed = self._is_relay_needed
+        self._relays.is_relay_needed = self._is_relay_needed
 
     def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
         other_count = max(1, len(self._node.membership.names) - 1)
@@ -79,6 +78,7 @@ class MemberRouter:
             self._dial_second_routes()
             self._detect_silent_relays(routes)
             self._close_broken_links(statistics)
+            self._scaler.handle_tick()
 
     def _select_relays(self, name: str) -> list[str]:
         """Both ends select the same ones, and none for a member that no other one reaches."""

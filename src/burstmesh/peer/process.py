@@ -100,7 +100,7 @@ class Peer:
             compute_notice_key(opened.run_key, founders_id),
             lambda membership_step: runtime.fail(opened.mark_old_copy(membership_step)),
         )
-        self._router = MemberRouter(node, transport, network.relays, protocol)
+        self._router = MemberRouter(node, network, protocol)
         route_task = start_task(self._router.monitor_routes())
         notice_task = asyncio.create_task(self._notices.send_notices())
         try:
