@@ -291,6 +291,20 @@ async def test_receiver_that_does_not_read_blocks_its_sender():
 
 
 @run_on_loop
+async def test_relay_with_its_own_backlog_pauses_payloads_but_not_messages(monkeypatch):
+    monkeypatch.setattr(relay_server, "YIELD_S", 1000)
+    relay, a, b = create_nodes("relay", "a", "b")
+    relay.server.has_own_backlog = True
+    link = await a.dial_member("b")
+    link.send(Note(0), bytes(1 << 20))
+    await wait_until(lambda: relay.server.forwarded_bytes >= relay_server.YIELD_BYTES)
+    for index in range(1, 20):
+        link.send(Note(index))
+        await wait_until(lambda index=index: (Note(index), b"") in b.messages)
+    assert relay.server.forwarded_bytes < 3 * relay_server.YIELD_BYTES
+
+
+@run_on_loop
 async def test_circuits_of_one_pair_are_limited():
     relay, a, b, _ = create_nodes("relay", "a", "b", "c")
     await b.dial_member("a")

@@ -21,7 +21,7 @@ LATENESS_DECAY = 0.99
 TIMEOUT_ROUND_TRIPS = 30
 """TCP needs about this long to deliver a heartbeat that a full queue drops four times."""
 BULK_BYTES = 1 << 15
-"""A member that delivers this much within a tick is alive, even if its heartbeats are late."""
+"""A member that delivers this much after a heartbeat is alive, even if the next one is late."""
 DELAY_SAMPLE_COUNT = 16
 """The least delay of this many heartbeats counts, since queues and busy processes only add."""
 
@@ -165,9 +165,11 @@ class Neighbors:
                 # This process was paused, and the others' heartbeats may be waiting unread.
                 neighbor.last_heartbeat_at = min(now, neighbor.last_heartbeat_at + elapsed_s)
             statistics = neighbor.link.get_statistics()
-            if statistics.received_bytes - neighbor.received_bytes > BULK_BYTES:
+            byte_count = statistics.arrived_bytes or statistics.received_bytes
+            if byte_count - neighbor.received_bytes > BULK_BYTES:
                 neighbor.transferred_at = now
-            neighbor.received_bytes = statistics.received_bytes
+            if neighbor.transferred_at == now or neighbor.last_heartbeat_at >= now - elapsed_s:
+                neighbor.received_bytes = byte_count
             neighbor.round_trip_s = statistics.round_trip_s or 0.0
             self.timeout_s = max(self.timeout_s, timeout_s := neighbor.timeout_s)
             if now - max(neighbor.last_heartbeat_at, neighbor.transferred_at) > timeout_s:

@@ -20,8 +20,10 @@ from burstmesh.runtime import Buffer, Link
 
 BUFFER_BYTES = 1 << 18
 """The most that one direction of a circuit holds outside the kernel's socket buffers."""
+YIELD_BYTES, YIELD_S = 1 << 15, 0.2
+"""A circuit pauses after this much while the relay's own chunks wait. Heartbeats need less."""
 MAX_CIRCUITS_PER_PAIR = 32
-"""From one member to one other. A link has up to 5 streams, and overlaps with its replacement."""
+"""From one member to one other. A link has up to 17 streams, and overlaps with its replacement."""
 CIRCUIT_DESCRIPTOR_SHARE = 1 / 4
 """The most of RLIMIT_NOFILE for circuits, each of which has two sockets."""
 SILENCE_TIMEOUT_FACTOR = 3
@@ -60,6 +62,7 @@ class RelayServer:
         self._guests: dict[str | None, dict[bytes, str]] = {}
         """Each inviter's certificates, by their DER form. None stands for this process."""
         self.forwarded_bytes = 0
+        self.has_own_backlog = False
         self._timeout_s = protocol.timeout_s
         self._on_member_list = on_member_list
         self._registrations: dict[str, Link] = {}
@@ -186,14 +189,19 @@ class RelayServer:
 
         Both directions postpone `silence`, since a guest sends nothing during its download.
         """
-        loop = asyncio.get_running_loop()
+        loop, unpaused_bytes = asyncio.get_running_loop(), 0
         sockets.select_congestion_control(destination)
         while not silence.expired():
             silence.reschedule(loop.time() + SILENCE_TIMEOUT_FACTOR * self._timeout_s)
-            if not (data := await loop.sock_recv(source, BUFFER_BYTES)):
+            max_bytes = YIELD_BYTES if self.has_own_backlog else BUFFER_BYTES
+            if not (data := await loop.sock_recv(source, max_bytes)):
                 raise ConnectionError("closed by the remote")
             await loop.sock_sendall(destination, data)
             self.forwarded_bytes += len(data)
+            unpaused_bytes = (unpaused_bytes + len(data)) * self.has_own_backlog
+            if unpaused_bytes >= YIELD_BYTES:
+                unpaused_bytes = 0
+                await asyncio.sleep(YIELD_S)
 
     def _close_circuit(self, key: _CircuitKey, caller_socket: socket.socket) -> None:
         caller_socket.close()

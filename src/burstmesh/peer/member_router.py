@@ -30,6 +30,7 @@ class MemberRouter:
     def __init__(self, node: MeshNode, network: MemberNetwork, protocol: WireProtocol) -> None:
         self._node, self._transport = node, network.transport
         self._relays, self._protocol = network.relays, protocol
+        self._relay_server = network.relay_server
         self._scaler = StreamScaler(node.neighbors, network)
         self._indirect_ticks: dict[str, int] = {}
         """For how long each other member has had no direct link."""
@@ -79,6 +80,9 @@ class MemberRouter:
             self._detect_silent_relays(routes)
             self._close_broken_links(statistics)
             self._scaler.handle_tick()
+            # A backlog on few links shows a bottleneck at their other ends.
+            backlog_count = sum(link.queued_bytes > 0 for link in statistics)
+            self._relay_server.has_own_backlog = 2 * backlog_count > max(2, len(statistics))
 
     def _select_relays(self, name: str) -> list[str]:
         """Both ends select the same ones, and none for a member that no other one reaches."""
@@ -149,7 +153,10 @@ class MemberRouter:
         previous_bytes, self._received_bytes = self._received_bytes, Counter()
         for name in {*routes, *routes.values()}:
             if link := self._node.neighbors.get_link(name):
-                self._received_bytes[routes.get(name, name)] += link.get_statistics().received_bytes
+                item = link.get_statistics()
+                self._received_bytes[routes.get(name, name)] += (
+                    item.arrived_bytes or item.received_bytes
+                )
         self._silent_ticks = {
             name: self._silent_ticks.get(name, 0) + 1
             for name in set(routes.values())
