@@ -28,7 +28,7 @@ from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
 from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
-from burstmesh.runtime import Identity, Link, LinkHandler
+from burstmesh.runtime import Identity, Link, LinkHandler, Traffic
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
 from burstmesh.storage.lone_member import may_have_grown
@@ -139,6 +139,7 @@ class SimulatedPeer:
         self._checker = checker
         self._founders = founders
         self.pool_config = pool_config
+        self.pool_traffic = Traffic()
         for disk in (self.disk, self.vote_digest_disk):
             disk.before_change = lambda: self._reach_fault_point("disk")
         self.host = self._create_host()
@@ -249,6 +250,7 @@ class SimulatedPeer:
             runtime=process,
             read_shards=read_shards,
             connect=self._connect_member,
+            measure_pool_bytes=lambda: self.pool_traffic,
             measure_relayed_bytes=lambda: host.relayed_bytes,
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,

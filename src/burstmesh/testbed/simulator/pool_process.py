@@ -68,6 +68,9 @@ class PoolProcess:
     def set_active(self, is_active: bool) -> None:
         self._calls.append(("set_active", is_active))
 
+    def call_pool(self, name: str, *arguments: object) -> None:
+        self._calls.append((name, *arguments))
+
     def get_weights_digest(self, step_id: StepId) -> bytes | None:
         digests = self._digests.get(step_id, [])
         return combine_digests(digests) if len(digests) == self._chunk_count else None

@@ -122,6 +122,8 @@ class Process:
         self.job_duration_s = job_duration_s
         self.slowdown = 1.0
         """The factor on the duration of jobs, compute and transfers."""
+        self.cpu_s = 0.0
+        """The CPU time of its jobs, which `slowdown` does not raise."""
         self.is_alive = True
         self.is_paused = False
         self.deferred_events: list[Event] = []
@@ -156,6 +158,7 @@ class Process:
         outcome: list[Callable[[], None]] = []
 
         def run_job() -> None:
+            self.cpu_s += self.job_duration_s
             try:
                 outcome.append(partial(on_done, function()))
             except Exception as error:
