@@ -4,10 +4,12 @@ A flow between two labs without an address also uses both directions of its rela
 have a network of their own.
 """
 
+import math
 import random
 from bisect import insort
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from functools import partial
+from itertools import combinations
 from operator import itemgetter
 
 from burstmesh.net.frames import HEADER
@@ -60,8 +62,10 @@ class SharedLink(SimulatedLink):
             if on_sent:
                 on_sent()
         self.progress_bytes *= bool(self.frames)
+        moved_bytes = self._sent_bytes + int(self.progress_bytes) - start_bytes
         if self.relay:
-            self.relay.relayed_bytes += self._sent_bytes + int(self.progress_bytes) - start_bytes
+            self.relay.relayed_bytes += moved_bytes
+        return moved_bytes
 
     def list_resources(self):
         ends = [(self.host.process.name, "up"), (self.remote.name, "down")]
@@ -73,31 +77,49 @@ class SharedLinks:
         self._mesh, self._peers = mesh, {peer.name: peer for peer in mesh.peers}
         self.failover_ends_at, self.rate_noise = 0.0, 0.0
         self.has_standby_links = False
-        mesh.network.create_link = partial(SharedLink, self)
+        self.max_rates = {}
+        """By member and direction, what its data path can move, if that is limited."""
+        self._direct_pairs, self._byte_counts = set(), Counter()
+        mesh.network.create_link = self._create_link
         self._advance_flows()
 
     def get_rate(self, name, direction):
         lab = self._peers[name].lab
-        return self._mesh.bytes_per_s * ((direction == "up" and lab.uplink_share) or lab.link_share)
+        share = (direction == "up" and lab.uplink_share) or lab.link_share
+        return min(self._mesh.bytes_per_s * share, self.max_rates.get((name, direction), math.inf))
+
+    def take_bytes(self, name, direction):
+        """Return the bytes since the previous call."""
+        return self._byte_counts.pop((name, direction), 0)
+
+    def connect_pairs(self, share, generator):
+        """Give `share` of the pairs without an address a direct link, before they dial."""
+        names = [name for name, peer in self._peers.items() if peer.lab.is_relayed]
+        pairs = list(map(frozenset, combinations(names, 2)))
+        self._direct_pairs = set(generator.sample(pairs, round(share * len(pairs))))
 
     def needs_relay(self, link):
-        return all(
-            self._peers[n].lab.is_relayed for n in (link.host.process.name, link.remote.name)
-        )
+        pair = frozenset((link.host.process.name, link.remote.name))
+        return pair not in self._direct_pairs and all(self._peers[n].lab.is_relayed for n in pair)
 
     def select_relay(self, link):
         relays = [p.host for p in self._mesh.peers if not p.lab.is_relayed and p.process.is_alive]
         return relays[(int(link.host.process.name[1:]) + int(link.remote.name[1:])) % len(relays)]
 
+    def _create_link(self, host, remote, *arguments):
+        is_wan = host.identity.role == remote.role == "member"
+        return (partial(SharedLink, self) if is_wan else SimulatedLink)(host, remote, *arguments)
+
     def _advance_flows(self):
         world, links = self._mesh.world, self._mesh.network.open_links
+        links = [link for link in links if isinstance(link, SharedLink)]
         world.call_later(TICK_S, self._advance_flows)
         for link in [link for link in links if link.relay and not link.relay.process.is_alive]:
             link.abort("the relay has ended")
             self.failover_ends_at = world.time + FAILOVER_S * (not self.has_standby_links)
         flows = defaultdict(dict)
         for link in links:
-            for resource in link.list_resources() if link.frames else ():
+            for resource in link.list_resources() if link.frames and not link.close_reason else ():
                 flows[resource][link] = None
         draws = {
             key: random.Random(f"{key} {int(world.time)}").uniform(-1, 1)
@@ -111,7 +133,8 @@ class SharedLinks:
             bottleneck = min(flows, key=lambda key: spare[key] / len(flows[key]))
             rate = spare[bottleneck] / len(flows[bottleneck])
             for link in list(flows[bottleneck]):
+                byte_count = link.transfer_bytes(rate * TICK_S)
                 for resource in link.list_resources():
                     spare[resource] -= rate
+                    self._byte_counts[resource] += byte_count
                     del flows[resource][link]
-                link.transfer_bytes(rate * TICK_S)

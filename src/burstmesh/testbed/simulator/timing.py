@@ -35,7 +35,7 @@ MIN_STEP_S = 1.0
 """Elections and launches take this long whatever the model's size."""
 
 
-class _CommitRecorder:
+class CommitRecorder:
     """Takes the checker's role, and notes when each step is first committed."""
 
     def __init__(self, world: World) -> None:
@@ -84,9 +84,9 @@ def simulate_steps(
         version_counts=(1 + run.optimizer.gradient_delay,),
         aggregator_count=hardware.aggregator_count,
     )
-    scenario = _create_scenario(scaled_model, hardware)
+    scenario = create_scenario(scaled_model, hardware)
     world = World(run.seed)
-    network, recorder = Network(world), _CommitRecorder(world)
+    network, recorder = Network(world), CommitRecorder(world)
     names = [f"p{index:02}" for index in range(len(hardware.labs))]
     members = tuple(Member(name=name, address=name, certificate="0") for name in names)
     timeout_s = 50 * max(faults.step_seconds, MIN_STEP_S) * last_step
@@ -96,7 +96,7 @@ def simulate_steps(
             config = PoolConfig(workers=lab.worker_count)
             rate = scaled_model.scale_rate(lab.megabits_per_s)
             peer = _TimedPeer(scenario, network, recorder, member, members, config)
-            lab_profile = _place_workers(
+            lab_profile = place_workers(
                 profile,
                 hardware.describe_hosts(lab, memory_plan.max_threads),
                 plan_host(run, engine.layout, memory_plan, hardware, lab),
@@ -121,7 +121,7 @@ def simulate_steps(
     return [later - earlier for earlier, later in pairwise(times)]
 
 
-def _place_workers(profile: WorkerProfile, hosts: Hosts, setup: HostSetup) -> WorkerProfile:
+def place_workers(profile: WorkerProfile, hosts: Hosts, setup: HostSetup) -> WorkerProfile:
     return dataclasses.replace(
         profile,
         workers_per_machine=setup.worker_count,
@@ -132,7 +132,7 @@ def _place_workers(profile: WorkerProfile, hosts: Hosts, setup: HostSetup) -> Wo
     )
 
 
-def _create_scenario(scaled_model: ScaledModel, hardware: Hardware) -> Scenario:
+def create_scenario(scaled_model: ScaledModel, hardware: Hardware) -> Scenario:
     return Scenario(
         seed=scaled_model.run.seed,
         run=scaled_model.run,

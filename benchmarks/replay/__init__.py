@@ -1,0 +1,1 @@
+"""The recorded run of sixteen uneven labs, in the simulator."""
