@@ -45,7 +45,7 @@ def check_empty_files(directory: Path) -> None:
     lines = [
         f"{path} is empty, as after a power loss during a copy; restore it again, or {remedy}"
         for name, remedy in _REMEDIES.items()
-        if _is_empty(path := directory / name)
+        if os.path.isfile(path := directory / name) and _is_empty(path)
     ]
     if lines:
         raise InputError("\n".join(lines))
