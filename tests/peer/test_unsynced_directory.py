@@ -177,3 +177,18 @@ def test_empty_revocations_without_a_copy_admit_no_credential(deployment, tmp_pa
         a.start()
     wait_for_status(a, bool)
     assert [dial_pool(a, p) for p in (revoked, valid, later)] == [*2 * ["revoked"], "admitted"]
+
+
+def test_lone_member_takes_no_revocations_from_its_stale_ledger(deployment, tmp_path):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    revoked, valid = issue_two_credentials(directory := deployment.directory / "a", tmp_path)
+    peer = deployment.start_peer("a")
+    wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(directory).hosts)
+    kill_peer(peer)
+    call_command("credential", directory, "--revoke", valid)
+    (path := directory / "revocations.json").write_bytes(b"")
+    remove_boot_files(directory)
+    for option in ("--output", "--revoke"):
+        with pytest.raises(InputError, match="--revoke-all"):
+            call_command("credential", directory, option, revoked)
+    assert not path.read_bytes()

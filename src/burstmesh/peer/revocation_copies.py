@@ -5,19 +5,29 @@ of the approval ledger, which they store unread.
 """
 
 import contextlib
+import logging
 from collections.abc import Callable
 from pathlib import Path
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
-from burstmesh.config.members import FOUNDERS_FILE_NAME, Member, load_fork_id, load_founders_id
-from burstmesh.directory.approval_files import load_own_member
+from burstmesh.config.members import (
+    FOUNDERS_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    Member,
+    load_fork_id,
+    load_founders_id,
+    load_members,
+)
+from burstmesh.directory.approval_files import load_ledger, load_own_member
 from burstmesh.errors import InputError
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.credential import Revocations
 from burstmesh.net.revocation_file import (
     EMPTY_COPY,
     REVOCATIONS_FILE_NAME,
+    CorruptRevocationsError,
     build_revocations,
+    load_revocations,
     merge_revocations,
 )
 from burstmesh.peer.directory_owner import call_for_users
@@ -28,6 +38,8 @@ from burstmesh.peer.vote_digest import (
     get_vote_digest_path,
 )
 from burstmesh.training.record import hash_bytes
+
+logger = logging.getLogger(__name__)
 
 
 def get_ledger_key(member: Member) -> str:
@@ -71,6 +83,22 @@ class RevocationCopies:
         copy = approvals.hosts.get(self.ledger_key)
         local_copies = call_for_users(lambda: self._read_file(self._path), owner_id)
         return [*local_copies, copy.content if copy else b""]
+
+    def load_checked_copies(self, owner_id: int | None = None) -> list[bytes]:
+        """Return `list_copies`, unless a lone member has only its ledger for a corrupt file."""
+        contents = self.list_copies(load_ledger(self.directory), owner_id)
+        try:
+            load_revocations(self.directory, self.fork_id, contents[:-1])
+        except CorruptRevocationsError:
+            # A lone member's ledger lacks every revocation since its peer last ran.
+            if len(load_members(self.directory / MEMBERS_FILE_NAME)) == 1:
+                raise
+            logger.warning(
+                "%s is empty or corrupt, so the members' copy replaces it; repeat any revocation "
+                "that was made after this peer last reached a majority",
+                self.directory / REVOCATIONS_FILE_NAME,
+            )
+        return contents
 
     def save_copy(self, content: bytes, is_merged: bool = False) -> None:
         """Like the vote digest, the local copy may be missing, so a failure is no error."""

@@ -1,7 +1,6 @@
 """Checks that a starting peer and `burstmesh doctor` share. Each raises InputError."""
 
 import contextlib
-import logging
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -10,35 +9,21 @@ from msgspec.structs import replace
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
-from burstmesh.config.members import (
-    FOUNDERS_FILE_NAME,
-    MEMBERS_FILE_NAME,
-    Member,
-    load_fork_id,
-    load_members,
-)
+from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, Member, load_fork_id
 from burstmesh.config.peer import PeerConfig
 from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.files import NoMatchError
 from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.approval_files import load_ledger
 from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.model.stage import Engine
 from burstmesh.net.credential import Credential, Revocations
 from burstmesh.net.identity import load_member_credential
-from burstmesh.net.revocation_file import (
-    EMPTY_COPY,
-    REVOCATIONS_FILE_NAME,
-    CorruptRevocationsError,
-    load_revocations,
-)
+from burstmesh.net.revocation_file import EMPTY_COPY, load_revocations
 from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.amended_plans import check_amended_memory
 from burstmesh.worker.planner import plan_memory
-
-logger = logging.getLogger(__name__)
 
 
 def load_own_credential(directory: Path, config: PeerConfig) -> Credential:
@@ -62,20 +47,8 @@ def find_own_member(directory: Path, credential: Credential, members: Sequence[M
 
 def load_merged_revocations(copies: RevocationCopies) -> Revocations:
     """A peer with other members waits for their copy of a corrupt file, and defers its pilots."""
-    directory, fork_id = copies.directory, copies.fork_id
-    contents = copies.list_copies(load_ledger(directory))
-    try:
-        load_revocations(directory, fork_id, contents[:-1])
-    except CorruptRevocationsError:
-        # A lone member's ledger lacks every revocation since its peer last ran.
-        if len(load_members(directory / MEMBERS_FILE_NAME)) == 1:
-            raise
-        logger.warning(
-            "%s is empty or corrupt, so the members' copy replaces it; repeat any revocation "
-            "that was made after this peer last reached a majority",
-            directory / REVOCATIONS_FILE_NAME,
-        )
-    return load_revocations(directory, fork_id, [*contents, EMPTY_COPY])
+    contents = [*copies.load_checked_copies(), EMPTY_COPY]
+    return load_revocations(copies.directory, copies.fork_id, contents)
 
 
 def list_accepted_amendments(directory: Path, run: RunConfig) -> Amendments:

@@ -70,13 +70,11 @@ def manage_credentials(
 
 
 def _load_generation(peer_directory: Path) -> int:
-    from burstmesh.directory.approval_files import load_ledger
     from burstmesh.net import revocation_file
     from burstmesh.peer.directory_owner import find_other_owner
     from burstmesh.peer.revocation_copies import RevocationCopies
 
-    ledger, owner_id = load_ledger(peer_directory), find_other_owner(peer_directory)
-    copies = RevocationCopies(peer_directory).list_copies(ledger, owner_id)
+    copies = RevocationCopies(peer_directory).load_checked_copies(find_other_owner(peer_directory))
     return revocation_file.load_revocations(peer_directory, copies=copies).generation
 
 

@@ -154,15 +154,16 @@ class RevokeCredentials(Request, frozen=True):
 
     def apply_to(self, store: DecisionStore) -> None:
         directory, copies = store.directory, RevocationCopies(store.directory)
-        known = copies.list_copies(load_ledger(directory), store.owner_id)
 
         def write_file(path: Path, content: bytes) -> None:
             store.write_file(path, content)
             call_for_users(partial(copies.save_copy, content), store.owner_id)
 
         if self.credential:
+            known = copies.load_checked_copies(store.owner_id)
             revocation_file.revoke_credential(directory, self.credential, write_file, known)
         else:
+            known = copies.list_copies(load_ledger(directory), store.owner_id)
             revocation_file.revoke_all_credentials(directory, write_file, known)
 
 
