@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 from yarl import URL
 
+from burstmesh.config.amendments import AddedStream
 from burstmesh.data import assumed_files, remote
 from burstmesh.data.corpus import open_corpus
 from burstmesh.data.files import list_files
@@ -62,6 +63,29 @@ def test_start_needs_no_index_and_checks_other_files_at_first_use(tmp_path, monk
             open_corpus(run, tmp_path / "manifest.bin")
 
 
+def test_added_source_is_checked_without_a_request_for_each_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(assumed_files, "CHECKED_FILE_COUNT", 4)
+    (directory := tmp_path / "tokens").mkdir()
+    names = [f"{index:03d}.npy" for index in range(50)]
+    for name, tokens in zip(names, generate_tokens(10_000, 30, 5).reshape(50, -1), strict=True):
+        np.save(directory / name, tokens)
+    (directory / "all.filelist").write_text("\n".join(names))
+    run, paths = create_run(tmp_path), []
+
+    async def record_path(request):
+        paths.append(request.path)
+
+    with serve_directory(directory) as files:
+        stream = AddedStream("added", (f"{files.url}/all.filelist",), None, False)
+        stream = open_corpus(run, tmp_path / "manifest.bin").added_streams.scan_stream(stream)
+        files.intercept = record_path
+        open_corpus(run, tmp_path / "manifest.bin")._check_unchanged([stream])
+        assert 0 < len(paths) <= 10
+        (directory / "all.filelist").write_text("\n".join(names[1:]))
+        with pytest.raises(UnavailableError, match="New files need a new name"):
+            open_corpus(run, tmp_path / "manifest.bin")._check_unchanged([stream])
+
+
 def test_redirect_of_the_hub_is_reused_until_it_expires(tmp_path, request):
     state = request.getfixturevalue("hub")
     (file,) = list_files([HUB_URL])
@@ -71,6 +95,21 @@ def test_redirect_of_the_hub_is_reused_until_it_expires(tmp_path, request):
     remote._hub_redirects[file.location] = remote._hub_redirects[file.location] / "expired"
     assert [file.read_range(offset, 2) for offset in (6, 8)] == [b"67", b"89"]
     assert len(state.resolve_requests) == 2
+
+
+def test_step_does_not_wait_for_a_long_rate_limit(tmp_path, monkeypatch):
+    async def limit_rate(request):
+        raise web.HTTPTooManyRequests(headers={"Retry-After": "200"})
+
+    monkeypatch.setattr(remote, "_next_request_times", {})
+    run = create_run(tmp_path)
+    with serve_directory(tmp_path / "corpus") as files:
+        run = replace(run, data=replace(run.data, files=(f"{files.url}/train-0.bin",)))
+        stream = open_corpus(run, tmp_path / "manifest.bin").streams[0]
+        files.intercept = limit_rate
+        monkeypatch.setattr(remote, "time", SimpleNamespace(monotonic=lambda: 0, time=lambda: 0))
+        with pytest.raises(UnavailableError, match="expires in 200 s"):
+            stream.read_sequence(0, 16)
 
 
 def test_window_of_the_hub_is_an_outage_only_for_a_step(request, monkeypatch, caplog):
@@ -98,6 +137,7 @@ def test_window_of_the_hub_is_an_outage_only_for_a_step(request, monkeypatch, ca
         ({"ALL_PROXY": "proxy.test", "http_proxy": "other.test:1"}, "http://proxy.test:1080"),
         ({"all_proxy": "proxy.test:80", "no_proxy": "other.test"}, "http://proxy.test:80"),
         ({"http_proxy": "proxy.test:1"}, None),
+        ({"ALL_PROXY": "socks://proxy.test:1"}, None),
         *(
             ({"https_proxy": "proxy.test:1", "NO_PROXY": exclusions}, None)
             for exclusions in ("*", "a.test, .lab.test", "a.test data.lab.test")
@@ -126,8 +166,8 @@ def test_corpus_is_read_through_the_proxy_unless_its_network_is_excluded(tmp_pat
         )
         monkeypatch.setenv("ALL_PROXY", proxy.url.replace("http://", "a:b@"))
         assert list_files([url])[0].read_range(1, 2) == b"12" and logins == {"Basic YTpi"}
-        monkeypatch.setenv("ALL_PROXY", "socks5://a:SECRET@127.0.0.1:1")
-        with pytest.raises(UnavailableError, match="all_proxy: expected") as failure:
+        monkeypatch.setenv("http_proxy", "socks5://a:SECRET@127.0.0.1:1")
+        with pytest.raises(UnavailableError, match="http_proxy: expected") as failure:
             list_files([url])
         assert "SECRET" not in str(failure.value)
         monkeypatch.setenv("no_proxy", "127.0.0.0/8")

@@ -239,10 +239,10 @@ class Corpus:
     def _check_unchanged(self, streams: Iterable[AddedStream]) -> None:
         """A known name or pattern stands for the tokens that it had when it was added."""
         for stream in streams:
-            if self.added_streams.has_files(self.added_streams.locate_stream(stream)):
-                try:
-                    self.added_streams.open_stream(stream)
-                except UnavailableError as error:
+            try:
+                self.added_streams.open_stream(stream)
+            except UnavailableError as error:
+                if self.added_streams.has_files(self.added_streams.locate_stream(stream)):
                     raise UnavailableError(
                         f"{error}. New files need a new name, and a pattern that matches only them"
                     ) from None

@@ -2,7 +2,9 @@
 
 import errno
 import ipaddress
+import logging
 from contextlib import suppress
+from functools import cache
 from typing import Any
 from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore
 
@@ -10,6 +12,8 @@ from aiohttp import ClientHandlerType, ClientRequest, ClientResponse, ClientSess
 from yarl import URL
 
 _DEFAULT_PROXY_PORT = 1080
+
+logger = logging.getLogger(__name__)
 
 
 async def create_session(**options: Any) -> ClientSession:
@@ -30,6 +34,9 @@ def find_proxy(url: URL) -> URL | None:
     name = url.scheme if url.scheme in proxies else "all"
     if not (value := proxies.get(name)) or _is_excluded(url, proxies.get("no", "")):
         return None
+    if name == "all" and value.lower().startswith("socks"):  # Desktops set it for all programs.
+        _warn_of_socks_proxy()
+        return None
     with suppress(ValueError):
         proxy = URL(value if "://" in value else f"http://{value}")
         if proxy.scheme == "https" or (proxy.scheme == "http" and proxy.explicit_port):
@@ -42,6 +49,11 @@ def find_proxy(url: URL) -> URL | None:
         f"{name}_proxy: expected [http[s]://][USER:PASSWORD@]HOST[:PORT]; correct it, or add "
         f"{url.host} to no_proxy",
     )
+
+
+@cache
+def _warn_of_socks_proxy() -> None:
+    logger.warning("all_proxy is ignored, since SOCKS is not supported; set http(s)_proxy")
 
 
 def _is_excluded(url: URL, exclusions: str) -> bool:
