@@ -323,3 +323,18 @@ A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) 
 |---|---|---|
 | `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` | It expected the implicit approval that was the bug. It now expects none, and runs a fork that commits after that lab's `amend` | Otherwise stricter |
 | `fork_mesh` in peer/test_random_access.py | It runs `amend` for the labs without an approval | That could hide a missing approval, so it now asserts that only lagging labs lack one |
+
+## Tests of `prepare`'s inputs
+
+`prepare` [refuses copies and splits by a hash](repeated-inputs.md). A model that had not written the changes checked these tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Those that set `allow_duplicates` | Their inputs are copies | As strict, except for the helpers of test_stored_corpora.py and test_version_4_corpora.py. They hid whether an earlier release's command still runs without it, and now set it only for added copies |
+| `test_finished_corpus_keeps_its_files` | It compares all ids of the added input, instead of its training file | As strict |
+| `test_added_input_gets_the_ids_of_its_whole_text` | It no longer counted the separators of held-out files | Weaker. It now requires one at the end of each, and no empty piece |
+| `use_version_4_split` | It selects the version, instead of replacing a method | As strict |
+| `test_rate_limit_header_of_the_hub_is_honoured` | It passes `is_urgent` itself | Weaker, since nothing showed that a step does. `test_step_does_not_wait_for_a_long_rate_limit` now does |
+| Three cases that refused CSV or an array | Each refuses another input with the same check | As strict |
+
+With the refusal of shuffled copies, three tests of test_repeated_text.py and one of a SOCKS proxy changed their expectations: two warnings became errors, `--allow-duplicates` prints no warning, and `all_proxy` may name SOCKS.

@@ -18,7 +18,12 @@ Only the chosen design was built; the others were rejected by estimate.
 | **Refuse copied files, and split by a hash of the text** | No state, so jobs, resumed runs and added inputs agree without communication |
 
 - **Copies.** Each input's first 64 bytes of text are hashed, and for those that collide the first 128 KiB, without white space. That covers any
-  container, and a merged file. A shuffled copy has another beginning. For it, each part keeps the counts of the 256 smallest keys, which estimate the repeated share for a warning.
+  container, and a merged file. Each part also keeps the counts of the 256 smallest keys, which estimate the repeated share for a warning.
+- **Shuffled copies** have another beginning, and at first only drew that warning, which one copied shard in 100 does not reach. Now the reader keeps the 32 smallest hashes
+  of each input, and an input is a copy if other inputs have its 12 smallest. Jobs merge their samples. The refusal comes after tokenization, since a pass before it would be serial.
+  Refusing by the repeated share alone would also have refused a file whose repetitions are intended.
+- **Inputs added to an earlier release's corpus.** That release split by position, so an added document can land in the other split. Only documents near a batch's end, or selected
+  by their hash, can: 5% at the default fraction. Their keys are collected while the old text is compared, and an added one is refused. Giving it its old split would need the old text tokenized again.
 - **The split.** A pure hash split gives a text of 1 MiB, which has 64 passages, no held-out tokens in half of all cases. So the first 16 batches keep the
   positional split, over distinct passages, and `prepare.json` records the keys where that contradicts the hash: about twice the held-out share of them.
   A corpus of up to 16 MiB without repetitions therefore has the same bytes as before. The first plan was to adapt the threshold to the first part;
@@ -26,7 +31,7 @@ Only the chosen design was built; the others were rejected by estimate.
 - **Side files** are refused, not omitted, since a stored run's listing must not change. Names cover the known tools and the usual endings. Of the tests by
   content, only "all 0 or 1" is used: "increasing" and "all distinct" would also refuse synthetic corpora, and most real offsets exceed the vocabulary anyway.
 
-Not covered: near duplicates, a document that a group of an earlier release holds out and an added input repeats, and token files of other tools that share only some documents.
+Not covered: near duplicates, a small subset of another input, and token files of other tools that share only some documents.
 
 ## Cost
 
@@ -44,4 +49,5 @@ without threads, made it 12 to 21% faster than c352daf4. Short documents stayed 
 stopped asking for the file offset after each of them. The noise is about as large, so that change's own gain is not established.
 
 Peak memory is set by one part of 32M tokens: 430 MiB for 120 MB of text (440 MiB at c352daf4), and 493 MiB for 1.2 GB, in one run each. The latter was 551 MiB
-while the previous part's files stayed referenced.
+while the previous part's files stayed referenced. It does not grow further: with a tokenizer of 257 ids, the peak was 817 MiB after the first part, 922 MiB after the second,
+and 936 MiB from the fifth to the eleventh. 120 MB of BPE text is only one part.

@@ -11,7 +11,8 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from burstmesh.data import passages, prepare, prepare_batches, prepare_shares
+from burstmesh.data import passages, prepare, prepare_batches, prepare_shares, sample
+from burstmesh.data.files import list_files
 from burstmesh.data.tokenizer import load_tokenizer, train_tokenizer
 from burstmesh.errors import InputError
 from tests.data.test_tokenizer_sources import open_new_corpus
@@ -82,8 +83,10 @@ def test_added_copy_and_merged_file_are_refused(capsys):
     with pytest.raises(InputError, match=r"all\.parquet repeats the text of inputs/a\.jsonl"):
         run_prepare()
     assert read_files("output") == expected
+    capsys.readouterr()
     run_prepare("--allow-duplicates")
-    assert "warning: inputs/all.parquet repeats" in capsys.readouterr().err
+    assert "warning" not in capsys.readouterr().err
+    assert len(json.loads(Path("output/prepare.json").read_text())["groups"]) == 2
     run_prepare()  # It adds no input.
 
 
@@ -98,14 +101,99 @@ def test_shared_preamble_is_accepted_and_a_small_copy_draws_a_warning(capsys):
     assert "warning: inputs/notice-2.txt repeats the text" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize("total", [None, 3])
+@pytest.mark.parametrize("is_added", [False, True])
+@pytest.mark.parametrize(
+    "copies", [["all.jsonl"], ["z.jsonl.gz"], ["x.parquet", "y.parquet", "z.parquet"]]
+)
+def test_shuffled_copy_is_refused_in_any_sharding(copies, is_added, total):
+    def run_jobs(*options):
+        for part in [("--part", f"{n}/{total}") for n in range(total)] if total else [()]:
+            run_prepare(*part, *options)
+
+    for index in range(4):
+        write_input(f"shard-{index}.jsonl", DOCUMENTS[index:800:4])
+    if is_added:
+        run_jobs()
+    shuffled = random.Random(0).sample(DOCUMENTS[:800], 800)
+    for index, name in enumerate(copies):
+        write_input(name, shuffled[index :: len(copies)])
+    with pytest.raises(InputError, match=r"documents of inputs/\S+ are also in other inputs"):
+        run_jobs()
+    assert not Path("output/train.2.filelist" if is_added else "output/train.filelist").exists()
+    run_jobs("--allow-duplicates")
+    text = "".join(read_documents("train") + read_documents("held-out"))
+    assert sorted(text) == sorted("".join(2 * DOCUMENTS[:800]))
+    write_input("new.jsonl", DOCUMENTS[800:900])
+    run_jobs()  # The copies are all finished.
+
+
+def test_inputs_that_share_some_documents_are_accepted(capsys):
+    write_input("a.jsonl", DOCUMENTS[:600] * 2)
+    write_input("b.jsonl", DOCUMENTS[400:1_000])
+    run_prepare()
+    assert "warning: about 4" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="the larger input's sample has none of the subset's keys")
+def test_small_subset_of_another_input_is_refused():
+    write_input("all.jsonl")
+    write_input("subset.jsonl", DOCUMENTS[7::40])
+    with pytest.raises(InputError, match="also in other inputs"):
+        run_prepare()
+
+
+@pytest.mark.parametrize("parts", [[()], [("--part", "1/2"), ("--part", "2/2")]])
+def test_added_input_cannot_mix_the_splits_of_an_earlier_release(monkeypatch, parts):
+    def add_input(documents, output):
+        shutil.copytree("output", output)
+        write_input("b.jsonl", documents)
+        for part in parts:
+            run_prepare(*part, output=output)
+
+    write_input("a.jsonl", DOCUMENTS[:100])
+    with monkeypatch.context() as patch:
+        patch.setattr(prepare._PrepareJob, "_get_version", lambda _, group_index: 5)
+        run_prepare()
+    path = Path("output/prepare.json")
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 5}))
+    held_out, outcomes = set(read_documents("held-out")), set()
+    for index, document in enumerate(DOCUMENTS[:40]):
+        try:
+            add_input([*DOCUMENTS[100:120], document], output := f"output-{index}")
+        except InputError as error:
+            assert "held-out ones could be trained on" in str(error)
+            assert not list(Path(output).glob("*-000001.npy"))
+            outcomes.add(("refused", document in held_out))
+        else:
+            assert not {*read_documents("train", output)} & {*read_documents("held-out", output)}
+            outcomes.add(("accepted", document in held_out))
+    assert outcomes == {("refused", True), ("refused", False), ("accepted", False)}
+
+
+def test_source_code_may_have_the_name_of_metadata():
+    write_input("a.txt")
+    Path("inputs/manifest.json").write_text('{"name": "barge"}')
+    run_prepare("--format", "text")
+    assert '{"name": "barge"}' in "".join(read_documents("train") + read_documents("held-out"))
+
+
+def test_sample_corpus_may_have_copies(monkeypatch, capsys):
+    for name in ("a.txt", "b.txt"):
+        write_input(name, DOCUMENTS[:100])
+    monkeypatch.setattr(sample, "list_sample_files", lambda: list_files(["inputs/*"]))
+    call_command("prepare", "--sample", "--output", "output", *OPTIONS)
+    sample.write_sample_corpus(Path("library"), 257)
+    assert "warning" not in capsys.readouterr().err
+
+
 def test_equal_documents_have_one_split_in_every_job_and_command(capsys):
     generator = random.Random(0)
     write_input("a.jsonl", (repeated := generator.choices(DOCUMENTS[:100], k=200)) + DOCUMENTS)
     write_input("b.parquet", generator.sample(DOCUMENTS, len(DOCUMENTS)))
-    run_prepare()
-    assert "warning: about 5" in capsys.readouterr().err
+    run_prepare("--allow-duplicates")
     for part in ("3/3", "1/3", "2/3"):
-        run_prepare("--part", part, output="array")
+        run_prepare("--allow-duplicates", "--part", part, output="array")
     expected = read_files("output")
     assert read_files("array") == expected
     state = json.loads(expected["prepare.json"])
@@ -113,10 +201,12 @@ def test_equal_documents_have_one_split_in_every_job_and_command(capsys):
     Path("output/prepare.json").write_text(json.dumps(unfinished_state))
     for path in [*Path("output").glob("*-000001.npy"), *Path("output").glob("*-000005.npy")]:
         path.unlink()
-    run_prepare()
+    run_prepare("--allow-duplicates")
     assert read_files("output") == expected
     write_input("c.jsonl.gz", DOCUMENTS[::-1])
-    run_prepare()
+    run_prepare("--allow-duplicates")
+    run_prepare()  # It adds no input.
+    assert "warning: about 6" in capsys.readouterr().err
     training, held_out = read_documents("train"), read_documents("held-out")
     assert not {*training} & {*held_out}
     assert sorted("".join(training + held_out)) == sorted("".join(repeated + 3 * DOCUMENTS))
@@ -197,11 +287,11 @@ def test_mask_of_any_name_and_listed_apple_double_file_are_refused(tmp_path):
         open_new_corpus(tmp_path, "inputs/all.filelist", dtype="uint16")
 
 
-def test_token_file_in_another_width_is_refused_and_a_merged_one_is_named(tmp_path, caplog):
+def test_token_file_in_another_width_and_a_merged_one_are_refused(tmp_path):
     np.save("inputs/a.npy", (tokens := generate_tokens(70_000, 200)).astype("<u2"))
     np.save("inputs/b.npy", tokens.astype("<i8"))
     with pytest.raises(InputError, match=r"b\.npy has the same tokens as .*a\.npy"):
         open_new_corpus(tmp_path, "inputs/*.npy")
     np.save("inputs/b.npy", np.append(tokens, tokens[::-1]).astype("<u2"))
-    open_new_corpus(tmp_path, "inputs/*.npy")
-    assert "b.npy begins with the tokens of" in caplog.text
+    with pytest.raises(InputError, match=r"b\.npy begins with the tokens of .*a\.npy"):
+        open_new_corpus(tmp_path, "inputs/*.npy")

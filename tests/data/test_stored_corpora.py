@@ -44,8 +44,9 @@ def unfinished_corpora(tmp_path, monkeypatch):
 
 
 def resume_corpus(name, *added_inputs):
+    options = replace(OPTIONS[name], allow_duplicates=bool(added_inputs))
     files = list_inputs(["inputs", *added_inputs], Path(name)).files
-    state = prepare.prepare_corpus(files, Path(name), replace(OPTIONS[name], allow_duplicates=True))
+    state = prepare.prepare_corpus(files, Path(name), options)
     return {key: value for part in state.parts for key, value in part.file_hashes.items()}
 
 
@@ -65,5 +66,7 @@ def test_added_input_gets_the_ids_of_its_whole_text(unfinished_corpora):
     arrays = {name: np.load(f"strip/{name}") for name in names}
     ids = load_tokenizer("strip/tokenizer.json").encode(text).ids
     assert sorted(token for array in arrays.values() for token in array if token) == sorted(ids)
-    # The document ends once in the training files.
+    # The document ends once in the training files, and so does each held-out piece.
     assert sum((a == 0).sum() for name, a in arrays.items() if name.startswith("train")) == 1
+    for array in (array for name, array in arrays.items() if name.startswith("held-out")):
+        assert array[0] and not array[-1] and (array[:-1] | array[1:]).all()

@@ -39,7 +39,7 @@ def repeat_command(name, *added_inputs, share=None, skips_malformed=False):
     arguments = (
         list_files([f"{name.partition('-')[0]}.jsonl", *added_inputs]),
         Path(name),
-        replace(options, allow_duplicates=True),
+        replace(options, allow_duplicates=bool(added_inputs)),
     )
     return (
         prepare_share(*arguments, share) if share else prepare_corpus(*arguments, skips_malformed)

@@ -225,10 +225,7 @@ def check_contents(streams: Sequence[TokenStream], accepted_splits: Collection[S
     keys = map_in_threads(hash_end_ids, range(len(arrays)), REQUEST_CONCURRENCY)
     _check_distinct(matches, keys, "has the same tokens as", accepted_splits)
     first_hashes = (digest for stream in streams for digest in stream.hash_first_blocks())
-    try:
-        _check_distinct(matches, first_hashes, "begins with the tokens of", accepted_splits)
-    except InputError as error:  # One may have been merged from others, or only share a preamble.
-        logger.warning("%s", error)
+    _check_distinct(matches, first_hashes, "begins with the tokens of", accepted_splits)
 
 
 def _check_distinct(

@@ -5,21 +5,41 @@ command they are in. A small corpus would then get a random share, or none. So t
 hold out their tails, and the corpus records the passages for which that contradicts the hash.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.data.chat_files import find_conversation_ends
-from burstmesh.data.prepare_batches import KEY_LIMIT, EncodedText, Tokens
+from burstmesh.data.prepare_batches import (
+    KEY_LIMIT,
+    Batch,
+    EncodedText,
+    Tokens,
+    compute_batch_keys,
+)
 
 TAIL_BATCH_COUNT = 16
+_TAIL_MARGIN = 4
+"""A tail's share of its batch's bytes, relative to the held-out fraction, is taken to be less."""
 
 
 class HeldOutSplit:
     def __init__(self, fraction: float, separator_id: int | None) -> None:
         """Chats have no separator, and are never divided."""
         self._fraction, self._separator_id = fraction, separator_id
+        self.conflicting_keys = set[int]()
+        """Of earlier releases' passages, which may be in another split than their hash selects."""
+
+    def record_conflicts(self, batches: Iterable[Batch]) -> Iterator[Batch]:
+        """Pass on `batches`, whose tails an earlier release has held out."""
+        for batch in batches:
+            keys = compute_batch_keys(batch)
+            stops = np.cumsum([len(passage.text.encode()) for passage in batch])
+            is_near_end = stops > stops[-1] * (1 - _TAIL_MARGIN * self._fraction)
+            is_selected = self._select_by_hash(keys) > 0
+            self.conflicting_keys.update(keys[is_near_end | is_selected].tolist())
+            yield batch
 
     def find_tail(self, tokens: Tokens) -> int:
         """Return the index at which the held-out tail of `tokens` starts.

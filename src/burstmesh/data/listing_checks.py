@@ -100,7 +100,7 @@ def check_text_side_files(
     total_bytes = sum(file.size for file in files)
     are_most_records = 2 * sum(file.size for file in plain_files) < total_bytes
     for file in _list_selected_files(pattern, filter(is_new, files)):
-        if 2 * file.size < total_bytes:
+        if 2 * file.size < total_bytes and text_format != "text":
             _check_names(pattern, file, [file.name], _METADATA_NAME, "a data set's metadata")
     for file in _list_selected_files(pattern, filter(is_new, plain_files)):
         _check_names(pattern, file, [file.name], _SYSTEM_NAME, "a file manager's metadata")

@@ -11,7 +11,7 @@ import dataclasses
 import io
 import sys
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
@@ -64,7 +64,7 @@ from burstmesh.data.prepare_state import (
     identify_input,
 )
 from burstmesh.data.progress import show_progress
-from burstmesh.data.repeated_text import sample_keys
+from burstmesh.data.repeated_text import InputSamples, sample_keys
 from burstmesh.data.text import get_file_format
 from burstmesh.data.tokenizer import (
     PassageEncoder,
@@ -159,6 +159,9 @@ class _PrepareJob:
         state.vocab_size = self._encoder.vocab_size
         separator_id = None if self._chat_encoder else state.eos_id
         self._split = HeldOutSplit(options.held_out_fraction, separator_id)
+        finished_files = [file for files in output.finished_files for file in files]
+        self._samples = InputSamples(finished_files, output.new_files)
+        self._refuses_copies = bool(output.new_files) and not output.allows_duplicates
 
     def _record_chat_format(self, chat_format: ChatFormat) -> None:
         """Store `chat_format` with the stop tokens of the parts, if those were rendered with it."""
@@ -206,7 +209,7 @@ class _PrepareJob:
         sample_hashes = self._hash_new_inputs()
         byte_count = sum(file.size for file in self._output.new_files)
         with show_progress("Tokenizing", byte_count) as add_progress:
-            reader = PassageReader(self._options, self._skips_malformed, add_progress)
+            reader = self._create_reader(add_progress)
             batches = reader.read_batches(self._output.new_files)
             for index in range(state.count_finished_parts(), len(state.parts)):
                 self._verify_part(index, reader, batches, len(state.groups))
@@ -214,7 +217,7 @@ class _PrepareJob:
                 raise self._output.describe_conflict("other input text")
             state.is_complete = False
             reader.set_version_4_checks(False)
-            texts = encode_batches(self._encoder, batches)
+            texts = self._check_repetitions(encode_batches(self._encoder, batches))
             for part, contents in self._build_parts(len(state.parts), len(state.groups), texts):
                 self._output.create_state()
                 self._output.write_files(contents)
@@ -248,6 +251,7 @@ class _PrepareJob:
             self._encoder.eos_token,
             share.total,
             self._get_version(group_index),
+            self._samples,
         )
         self._detect_whole_batch()
         failure = None
@@ -285,14 +289,35 @@ class _PrepareJob:
         del parts[state.count_finished_parts() :]
         sample_hashes = self._hash_new_inputs()
         texts, skipped_record_count = store.read_shares()
-        for part, contents in self._build_parts(
-            len(parts), len(state.groups), regroup_texts(texts)
-        ):
+        if self._refuses_copies:
+            self._samples.check_distinct_inputs()
+            if state.version_5_group_count and not self._split.conflicting_keys:
+                self._verify_finished_groups()
+        texts = self._check_repetitions(regroup_texts(texts))
+        for part, contents in self._build_parts(len(parts), len(state.groups), texts):
             self._output.create_state()
             self._output.write_files(contents)
             del contents
             parts.append(part)
         return self._finish_group(skipped_record_count, sample_hashes)
+
+    def _create_reader(self, add_progress: Callable[[int], None]) -> PassageReader:
+        sample_passages = self._samples.sample_passages
+        return PassageReader(self._options, self._skips_malformed, add_progress, sample_passages)
+
+    def _check_repetitions(self, batches: Iterable[EncodedText]) -> Iterator[EncodedText]:
+        """Pass on the new inputs' `batches`. An error precedes the files of the current part."""
+        conflicting_keys = self._split.conflicting_keys
+        for batch in batches:
+            if conflicting_keys and conflicting_keys.intersection(batch.compute_keys().tolist()):
+                raise InputError(
+                    f"the added inputs repeat documents that an earlier release prepared into "
+                    f"{self._output.path}, so held-out ones could be trained on; prepare all "
+                    "inputs into a new --output, or set --allow-duplicates"
+                )
+            yield batch
+        if self._refuses_copies:
+            self._samples.check_distinct_inputs()
 
     def _hash_new_inputs(self) -> list[str]:
         return list(map_files(hash_input_sample, self._output.new_files))
@@ -318,9 +343,11 @@ class _PrepareJob:
     def _verify_finished_groups(self) -> None:
         byte_count = sum(file.size for files in self._output.finished_files for file in files)
         with show_progress("Comparing", byte_count) as add_progress:
-            reader, start = PassageReader(self._options, self._skips_malformed, add_progress), 0
+            reader, start = self._create_reader(add_progress), 0
             for group_index, group in enumerate(self._state.groups):
                 batches = reader.read_batches(self._output.finished_files[group_index])
+                if self._refuses_copies and group_index < self._state.version_5_group_count:
+                    batches = self._split.record_conflicts(batches)
                 for index in range(start, start + group.part_count):
                     self._verify_part(index, reader, batches, group_index)
                 start += group.part_count

@@ -19,6 +19,7 @@ from burstmesh.data.tokenizer import PassageEncoder
 
 Tokens: TypeAlias = NDArray[np.unsignedinteger]
 Batch: TypeAlias = list[Passage]
+SamplePassages: TypeAlias = Callable[[File, Iterable[Passage]], Iterable[Passage]]
 
 BATCH_CHARACTERS = 2**20
 KEY_LIMIT = 2**53
@@ -46,8 +47,7 @@ class EncodedText(NamedTuple):
 
     def compute_keys(self) -> NDArray[np.int64]:
         """Return the hash of each passage as an integer below KEY_LIMIT."""
-        words: NDArray[np.int64] = np.frombuffer(self.passages["digest"].tobytes(), "<i8")
-        return words[::2] & (KEY_LIMIT - 1)
+        return _convert_to_keys(self.passages["digest"].tobytes())
 
 
 class PassageReader:
@@ -58,6 +58,7 @@ class PassageReader:
         options: PrepareOptions,
         skips_malformed: bool,
         add_progress: Callable[[int], None] = lambda byte_count: None,
+        sample_passages: SamplePassages = lambda file, passages: passages,
     ) -> None:
         self._renderer = ChatRenderer(options) if options.format == "chat" else None
         render_chat = self._renderer.render_record if self._renderer else None
@@ -65,7 +66,7 @@ class PassageReader:
             options.field, options.format, options.keep_special_tokens, render_chat
         )
         self._skips_malformed = skips_malformed
-        self._add_progress = add_progress
+        self._add_progress, self._sample_passages = add_progress, sample_passages
         self.skipped_record_count = 0
 
     def set_version_4_checks(self, is_enabled: bool) -> None:
@@ -89,7 +90,8 @@ class PassageReader:
 
         on_malformed = skip_record if self._skips_malformed else None
         offset, stop = (byte_range.start, byte_range.stop) if byte_range else (0, file.size)
-        for passage in read_passages(file, self._options, byte_range, on_malformed):
+        passages = read_passages(file, self._options, byte_range, on_malformed)
+        for passage in self._sample_passages(file, passages):
             yield passage
             if offset + BATCH_CHARACTERS <= passage.file_offset <= stop:
                 self._add_progress(passage.file_offset - offset)
@@ -180,6 +182,16 @@ def hash_batch(batch: Batch, version: int = 2) -> bytes:
     if version == 1:
         return blake3(msgspec.msgpack.encode([(p.text, p.ends_document) for p in batch])).digest()
     return blake3(b"".join(map(_hash_passage, batch))).digest()
+
+
+def compute_batch_keys(batch: Batch) -> NDArray[np.int64]:
+    """Equals `EncodedText.compute_keys` of its tokens."""
+    return _convert_to_keys(b"".join(map(_hash_passage, batch)))
+
+
+def _convert_to_keys(digests: bytes) -> NDArray[np.int64]:
+    words: NDArray[np.int64] = np.frombuffer(digests, "<i8")
+    return words[::2] & (KEY_LIMIT - 1)
 
 
 def hash_to_hex(content: bytes) -> str:

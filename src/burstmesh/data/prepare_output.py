@@ -83,12 +83,12 @@ class OutputDirectory:
         """The state file as this command last read or wrote it."""
         self.state = self.load_state()
         self.finished_files, self.new_files = self._match_inputs()
-        if self.new_files and compares_inputs:
-            # Inputs that an earlier release began are only warned of, so that its work is kept.
-            if self.state.version_5_group_count > len(self.state.groups):
-                options = msgspec.structs.replace(options, allow_duplicates=True)
+        # Inputs that an earlier release began are only warned of, so that its work is kept.
+        is_earlier_group = self.state.version_5_group_count > len(self.state.groups)
+        self.allows_duplicates = options.allow_duplicates or is_earlier_group
+        if self.new_files and compares_inputs and not options.allow_duplicates:
             finished_files = [file for files in self.finished_files for file in files]
-            check_distinct_texts(finished_files, self.new_files, options)
+            check_distinct_texts(finished_files, self.new_files, options, is_earlier_group)
         self.tokenizer_content = self._load_or_create_tokenizer()
 
     def check_outputs(self) -> None:

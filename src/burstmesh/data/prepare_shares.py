@@ -33,6 +33,7 @@ from burstmesh.data.prepare_batches import (
 )
 from burstmesh.data.prepare_state import PrepareOptions
 from burstmesh.data.progress import show_progress
+from burstmesh.data.repeated_text import InputSamples
 from burstmesh.data.text import is_splittable
 from burstmesh.data.tokenizer import PassageEncoder
 from burstmesh.durable_files import replace_file, write_atomically
@@ -74,6 +75,7 @@ class _ShareIndex(msgspec.Struct):
     skipped_record_count: int
     range_hashes: dict[int, list[RangeHash]] = {}
     """By the index of each input whose revision does not show a replacement."""
+    sampled_keys: dict[int, list[int]] = {}
 
 
 class ShareStore:
@@ -88,7 +90,9 @@ class ShareStore:
         eos_token: str,
         total: int,
         version: int,
+        samples: InputSamples,
     ) -> None:
+        self._samples = samples
         self._directory, self._files, self._options = directory, files, options
         encoding = (_FORMAT_VERSION, tokenizer_hash, eos_token, options.keep_special_tokens)
         self._encoding_key = msgspec.msgpack.encode(encoding)
@@ -106,7 +110,9 @@ class ShareStore:
         sections = _list_sections(self._files, self._options, share)
         chunks = []
         with show_progress("Tokenizing", sum(map(self._get_size, sections))) as add_progress:
-            reader = PassageReader(self._options, skips_malformed, add_progress)
+            reader = PassageReader(
+                self._options, skips_malformed, add_progress, self._samples.sample_passages
+            )
             for position, passages in self._read_chunks(reader, sections):
                 name = f"{self._prefix}{hash_to_hex(self._encoding_key + hash_batch(passages))}.npz"
                 chunks.append(_TokenChunk(position, name))
@@ -116,7 +122,7 @@ class ShareStore:
                     with write_atomically(path) as stream:
                         np.savez(stream, tokens=text.tokens, passages=text.passages)
         index = msgspec.json.encode(
-            _ShareIndex(chunks, reader.skipped_record_count, self._range_hashes)
+            _ShareIndex(chunks, reader.skipped_record_count, self._range_hashes, self._samples.keys)
         )
         replace_file(self._directory / self._index_names[share.number - 1], index)
 
@@ -134,6 +140,8 @@ class ShareStore:
             with report_errors(str(path), "read"):
                 indices.append(msgspec.json.decode(path.read_bytes(), type=_ShareIndex))
         self._verify_ranges(indices)
+        for index in indices:
+            self._samples.merge_keys(index.sampled_keys)
         chunks = sorted((chunk, n) for n, index in enumerate(indices, 1) for chunk in index.chunks)
         return self._load_chunks(chunks), sum(index.skipped_record_count for index in indices)
 

@@ -21,4 +21,5 @@ def list_sample_files() -> list[File]:
 
 def write_sample_corpus(directory: Path, vocab_size: int) -> None:
     """Write train-*.npy, held-out-*.npy and tokenizer.json, unless `directory` has them."""
-    prepare_corpus(list_sample_files(), directory, PrepareOptions(vocab_size=vocab_size))
+    options = PrepareOptions(vocab_size=vocab_size, allow_duplicates=True)
+    prepare_corpus(list_sample_files(), directory, options)

@@ -129,7 +129,7 @@ def prepare_text(
         chat_template=chat_template,
         allow_unknown=allow_unknown,
         allow_omitted=tuple(allow_omitted or ()),
-        allow_duplicates=allow_duplicates,
+        allow_duplicates=allow_duplicates or sample,
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
@@ -140,7 +140,7 @@ def prepare_text(
     if isinstance(state, PendingShares):
         _print_pending_shares(state)
         return
-    _print_notes(state, allow_duplicates)
+    _print_notes(state, options.allow_duplicates)
     directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
     source = resolve_path("", Path(source)) if os.path.exists(source) else source
