@@ -1,6 +1,6 @@
 """Replaces relayed links by direct ones, through TCP simultaneous open.
 
-The end that has dialled a relayed link starts each attempt, on a second link through a relay:
+The end that dials a relayed link starts each attempt, on a second link through a relay:
 
 1. The caller binds a port for each stream, learns their public endpoints, and offers them.
 2. The callee does the same. Before its offer, it sends SYNs that pass its own NAT or firewall and
@@ -15,6 +15,7 @@ import contextlib
 import errno
 import ipaddress
 import logging
+import re
 import socket
 import time
 from collections import Counter
@@ -41,7 +42,7 @@ POLL_INTERVAL_S = 0.1
 CONNECT_POLL_COUNT = 40
 """The kernel repeats a SYN after 1 s and 3 s. Polls are counted, so that a pause does not count."""
 ATTEMPT_TIMEOUT_S = 60.0
-MAX_CONCURRENT_ATTEMPTS = 8
+MAX_CONCURRENT_ATTEMPTS = 16
 DISABLED_REASON = "hole punching is off"
 
 
@@ -116,18 +117,18 @@ class HolePuncher:
         busy_names = {
             n for (n, is_caller), t in self._attempts.items() if is_caller and not t.done()
         }
-        due = []
+        due: dict[str, SocketLink] = {}
         for link in self._relays.list_relayed_links():
             backoff = self._relays.get_punch_backoff(name := link.remote.name)
-            if self._process_ids.get(name) != link.process_id:  # The member has restarted.
+            if link.is_open and self._process_ids.get(name) != link.process_id:  # It has restarted.
                 self._process_ids[name] = link.process_id
                 backoff.retry_time = backoff.delay_s = 0.0
             if name not in busy_names and backoff.retry_time <= time.monotonic():
-                due.append(link)
-        due.sort(key=lambda link: self._failure_counts[link.remote.name])
-        for link in due[: MAX_CONCURRENT_ATTEMPTS - len(busy_names)]:
-            attempt = self._make_offer(link, link.bulk_stream_count + 1)
-            self._attempts[link.remote.name, True] = start_task(attempt)
+                due[name] = link
+        names = sorted(due, key=self._failure_counts.__getitem__)
+        for name in names[: max(0, MAX_CONCURRENT_ATTEMPTS - len(busy_names))]:
+            attempt = self._make_offer(due[name], due[name].bulk_stream_count + 1)
+            self._attempts[name, True] = start_task(attempt)
 
     async def _make_offer(self, current: SocketLink, stream_count: int) -> None:
         """Replace the link `current`, or add to it if it is punched already."""
@@ -137,8 +138,8 @@ class HolePuncher:
         link = self._relays.open_link(name, PUNCH_PROTOCOL, self, 0, relay_name)
         self._inboxes[link] = asyncio.Queue()
         async with self._run_attempt(link) as cleanups:
-            while not (link.is_open or link.close_reason):
-                await asyncio.sleep(POLL_INTERVAL_S)
+            if self._disabled_reason:  # The other lab learns it too.
+                await _wait_for_handshake(link)
             family = socket.AF_INET if index % 2 else socket.AF_INET6
             ports = await self._open_ports(link, stream_count, family, cleanups)
             link.send(PunchOffer(index, [port.endpoints for port in ports]))
@@ -153,11 +154,10 @@ class HolePuncher:
                 tasks = self._transport.add_streams(current, stream_count, open_socket)
                 await asyncio.gather(*tasks, return_exceptions=True)
                 return
-            direct = self._relays.replace_link(current, open_socket)
-            while not direct.is_open:
-                if direct.close_reason:
-                    raise ConnectionError(direct.close_reason)
-                await asyncio.sleep(POLL_INTERVAL_S)
+            await _wait_for_handshake(current)  # Otherwise it would replace the direct link.
+            await _wait_for_handshake(direct := self._relays.replace_link(current, open_socket))
+            if not direct.process_id:
+                raise ConnectionError(direct.close_reason)
             return
         self._failure_counts[name] += 1
         if (index + 1) % len(LOW_TTLS) == 0 or DISABLED_REASON in self.errors[name]:
@@ -188,7 +188,8 @@ class HolePuncher:
                     yield cleanups
             self.errors.pop(name, None)
         except (OSError, ProtocolError, ValueError) as error:
-            reason = ascii(str(error) or "the attempt timed out")[1:-1][:1024]
+            # A relay is not authenticated, so its text must not reach a terminal unescaped.
+            reason = re.sub(r"[^ -~]", "?", str(error) or "the attempt timed out")[:1024]
             if name not in self.errors:
                 logger.info("no direct link to %s yet: %s", name, reason)
             self.errors[name] = reason
@@ -260,6 +261,11 @@ def _select_targets(ports: list[_Port], offer: PunchOffer) -> None:
         if remote.is_multicast or remote.is_unspecified or remote.is_loopback > own.is_loopback:
             raise ProtocolError(f"{remote} is no address of another lab")
         port.poll_connection()
+
+
+async def _wait_for_handshake(link: SocketLink) -> None:
+    while not (link.is_open or link.close_reason):
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _wait_for_connections(ports: list[_Port]) -> list[socket.socket]:

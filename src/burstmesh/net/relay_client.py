@@ -145,9 +145,9 @@ class RelayClient:
         return self._track_link(link) if relay_name else link
 
     def list_relayed_links(self) -> list[SocketLink]:
-        """Return those in use that this end has dialled."""
+        """Return those that this end has dialled, open or not yet, except the standbys."""
         self._record_failures()
-        return [k for k in self._dials if k.is_open and k.relay_name and not k.is_standby]
+        return [k for k in self._dials if k.relay_name and not k.is_standby]
 
     def get_punch_backoff(self, name: str) -> Backoff:
         return self._backoffs[name, None]
