@@ -1,11 +1,12 @@
-# A lagging member copies an abandoned history (open)
+# A lagging member copies an abandoned history
 
 - **Found by** an independent tester (a model).
 - **Symptom:** a mesh of three returned to its backups, and two members committed other steps. One of them then restored a backup of the abandoned history.
   The third copied that history from it, and the peer with the committed steps exited with status 2.
   [A silent form](abandoned-history-replaces-voted-step.md) replaces a reported step.
 - **Cause:** the lagging member's head is in the common prefix, so it contradicts neither. A catch-up takes any member's records as committed.
-- **Test:** `test_lagging_member_copies_no_abandoned_history` is expected to fail.
+- **Fix:** [the fence of a cold start](../log-slots-and-fence.md).
+- **Test:** `test_lagging_member_copies_no_abandoned_history`, in the simulator and on real processes. Its simulated mesh now makes the cold start that follows every return to backups.
 
 ## Failed attempts
 

@@ -1,4 +1,4 @@
-# A mesh never recomputes a live backup's logged steps if one changed the members (open)
+# A mesh never recomputes a live backup's logged steps if one changed the members
 
 - **Found by** an independent tester (a model).
 - **Symptom:** every lab restored a backup. One was copied while its peer ran, so its state ended at step 3, its log at step 6, and its `members.toml` had the change of step 4.
@@ -23,5 +23,5 @@
   - It read its tokens before any link was up, and exited at every start if a dropped source's file had been rewritten.
   - The stall remained for a lab without workers, and for one with pilots, which a restored peer admits only once a majority has recovered.
 - **Not tried:** excluding records that come from a download, and a plan across labs without a leader.
-- **Tests:** two cases of `test_mesh_recomputes_the_logged_steps_of_a_live_backup`, and `test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers`, are expected to fail.
-  Of the attempt's own two tests, only the assertions that an outdated member neither votes nor commits remain. A model that had not written that change checked it.
+- **Fix:** the steps are still not computed. Once all members have waited for 60 s without a leader, they exit and name the `fork` command that continues.
+- **Test:** `test_mesh_names_a_fork_if_a_live_backup_has_logged_a_change_of_members`.

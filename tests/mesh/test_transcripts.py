@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import VoteState
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import SlotId, StepRecord
 
 TRANSCRIPT_PATHS = sorted(Path(__file__).with_name("transcripts").glob("*.txt"))
 
@@ -76,7 +76,7 @@ class Cluster:
         state = VoteState() if disk == "empty" else self._disks[name]
         self._start_count += 1
         self._cores[name] = Consensus(name, state, disk == "current", 100 * self._start_count)
-        self._cores[name].advance(state.committed_step, self._names, 0, True)
+        self._cores[name].advance(state.head, self._names, 0, True)
 
     def start_campaign(self, name):
         self._cores[name].campaign(max(core.state.promised for core in self._cores.values()))
@@ -93,7 +93,7 @@ class Cluster:
 
     def commit_step(self, name):
         core = self._cores[name]
-        core.advance(core.chosen.step, self._names, 0, True)
+        core.advance(SlotId(core.chosen.step), self._names, 0, True)
 
     def retransmit_request(self, name):
         self._cores[name].retransmit()

@@ -112,7 +112,7 @@ def list_immediate_withdrawals(mesh, node, number):
 
 
 def skip_pending_heartbeats(mesh):
-    mesh.world.run_until(lambda: False, 0.6)
+    mesh.world.run_until(lambda: False, 0.65)  # It ends between two ticks.
 
 
 @pytest.mark.parametrize(("own_epoch", "sender_epoch"), [(0, 0), (1, 0), (0, 1)])

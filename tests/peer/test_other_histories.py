@@ -5,6 +5,8 @@ from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import approve_rate, copy_directory, create_mesh
 from tests.peer.test_upgrades import stage_upgrade
 from tests.support.meshes import run_peers, wait_until
+from tests.support.running_peers import wait_for_status
+from tests.support.runs import list_checksums, run_cli
 
 
 def test_member_with_an_abandoned_history_exits_and_the_majority_stays(tmp_path):
@@ -30,6 +32,32 @@ def test_member_with_an_abandoned_history_exits_and_the_majority_stays(tmp_path)
                 assert stale.wait_for_exit() == 2
             assert "step 5 contradicts the log" in stale.read_output()
             assert all(peer.has_step(5) for peer in majority)
+
+
+def test_lagging_member_copies_no_abandoned_history(tmp_path):
+    healthy, lagging, stale = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    for step in (2, 7):
+        with run_peers(peers, until_step=step):
+            pass
+        for peer in peers:
+            copy_directory(peer.directory, tmp_path / f"backup-{peer.name}-{step}")
+    for peer in peers:
+        copy_directory(tmp_path / f"backup-{peer.name}-2", peer.directory)
+        approve_rate(peer, 4)
+    with run_peers(peers, until_step=2):
+        pass
+    with run_peers([healthy, stale], until_step=5):
+        checksums = list_checksums(healthy.directory)
+    copy_directory(tmp_path / f"backup-{stale.name}-7", stale.directory)
+    with run_peers([], until_step=7, other_peers=[lagging, stale]):
+        wait_for_status(lagging, lambda status: "log contradicts" in status.waiting_for)
+        assert len(list_checksums(lagging.directory)) == 2
+        with run_peers([healthy], until_step=7):
+            assert stale.wait_for_exit() == 2
+            wait_until(lambda: lagging.has_step(7))
+    assert list_checksums(lagging.directory)[:5] == checksums
+    output = run_cli("verify", healthy.directory, stale.directory, expected_status=1).stdout
+    assert "differ at step" in output
 
 
 def test_two_peers_that_contradict_each_other_report_a_stall(tmp_path):

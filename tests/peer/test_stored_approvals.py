@@ -6,9 +6,7 @@ and b's of the removal of c. After the peers had stopped, c joined that removal 
 `amend --approve`, and b withdrew it, so only their own TOML files have those two decisions.
 """
 
-import json
 import shutil
-import signal
 from pathlib import Path
 
 import pytest
@@ -18,7 +16,7 @@ from burstmesh.directory.approval_files import LEGACY_FILE_NAMES
 from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import create_mesh
-from tests.support.meshes import run_peers, wait_until
+from tests.support.meshes import run_peers
 from tests.support.runs import list_checksums, run_cli
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("pending-approvals")
@@ -70,20 +68,3 @@ def test_stored_approval_that_amend_has_joined_is_withdrawn_by_amend(peers):
     directory = peers[2].directory
     assert REMOVAL_DIGEST in run_cli("amend", directory, "--withdraw").stdout
     assert "needs 2: b\nMembers: remove c" in run_cli("amend", directory, "--pending").stdout
-
-
-def test_start_without_a_majority_leaves_the_files_that_the_earlier_release_reads(peers):
-    peer = peers[1]
-    # The fixture's paths differ from those in `identity`, so a start has a change to record.
-    paths = [peer.directory / "data/identity", *list_legacy_files(peer)]
-    contents = [path.read_bytes() for path in paths]
-    peer.start()
-    try:
-        wait_until(lambda: peer.check_exit() or (peer.directory / "own-approvals.json").exists())
-        run_cli("members", "remove", peer.directory, "a")  # It returns after the queued writes.
-    finally:
-        peer.send_signal(signal.SIGTERM)
-        peer.wait_for_exit()
-    assert [path.read_bytes() for path in paths] == contents
-    ledger = json.loads((peer.directory / "approvals.json").read_bytes())
-    assert ledger.keys() == {"version", "amendments", "members"}

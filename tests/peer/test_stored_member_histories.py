@@ -5,9 +5,9 @@ import pytest
 from burstmesh.config.members import load_fork_id
 from burstmesh.directory.fork import fork_run
 from burstmesh.storage.files import DiskDirectory
-from burstmesh.storage.identity import MAX_RAISED_FORMAT_VERSION, read_format_version
+from burstmesh.storage.identity import FORMAT_VERSION, read_format_version
 from tests.support.member_histories import extract_histories
-from tests.support.meshes import run_peers, wait_until
+from tests.support.meshes import run_peers
 from tests.support.running_peers import wait_for_status
 from tests.support.runs import list_checksums, run_cli
 
@@ -36,12 +36,10 @@ def test_late_fork_has_the_id_of_the_stored_one(tmp_path):
     assert load_fork_id(tmp_path / "late/founders.toml") == expected_id
 
 
-def test_format_is_raised_only_after_reaching_a_majority(tmp_path):
-    """A peer that has upgraded alone can still go back to the earlier release."""
-    first, second, _ = extract_histories(tmp_path)["grown"]
+def test_start_raises_the_format(tmp_path):
+    first = extract_histories(tmp_path)["grown"][0]
     data_directory = DiskDirectory(first.directory / "data")
+    assert read_format_version(data_directory) == 3
     with run_peers([], until_step=9, other_peers=[first]):
         wait_for_status(first, lambda status: status.waiting_for.startswith("no majority"))
-    assert read_format_version(data_directory) == 3
-    with run_peers([], until_step=9, other_peers=[first, second]):
-        wait_until(lambda: read_format_version(data_directory) == MAX_RAISED_FORMAT_VERSION)
+    assert read_format_version(data_directory) == FORMAT_VERSION

@@ -441,7 +441,9 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
         assert not simulation.world.run_until(
             lambda: others[0].committed_step >= wrong_steps[0], 40
         )
-        assert "confirm this peer's weights digest" in others[0].describe_state()
+        # A second digest can stop the faulty peer before any heartbeat has its wrong one.
+        wait = f"missing {peer.name}" if has_second_digest else "confirm this peer's weights digest"
+        assert simulation.world.run_until(lambda: wait in others[0].describe_state(), 5)
     else:
         wait_for_step(simulation, 9, others)
         assert not any(other.node.replica.fault_count for other in others)

@@ -1,29 +1,20 @@
 """Open bugs of a mesh, in simulated time. docs/known-issues.md has a row for each."""
 
-from unittest.mock import Mock
-
 import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
-from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
-from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.training.record import hash_record
-from tests.simulator.test_abandoned_histories import restore_abandoned_history
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
-from tests.simulator.test_recovery_stalls import restore_live_backup
 from tests.simulator.test_retraction import FaultyLab
 from tests.simulator.test_retrained_steps import (
-    approve_amendment,
     check_records,
-    commit_amendment,
     stop_after_steps,
 )
 from tests.support.lab_model import Lab, ModelMesh
@@ -36,75 +27,6 @@ def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
     lab.wait_until(lambda: lab.leader.node.consensus.proposal)
     lab.accuse_host(is_verdict=True)
     lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="an unrecovered peer serves its log")
-@pytest.mark.parametrize("is_removal", [False, True])
-def test_lagging_member_copies_no_abandoned_history(is_removal):
-    simulation, (_, lagging, stale) = restore_abandoned_history(
-        has_member_change=is_removal, has_lagging_member=True, is_removal=is_removal
-    )
-    lagging.start()
-    stale.start()
-    simulation.world.run_until(lambda: False, 10)
-    for entry in open_store(simulation, lagging).log.scan_current_entries():
-        simulation.checker._check_record(lagging, entry.record)
-
-
-def restore_history_after_reported_step(is_abandoned):
-    """The leader stops between its vote and its commit, and the other voter restores a backup.
-
-    Return the record that this voter has reported, and the leader's record of that step at the end.
-    """
-    abandoned, old_peers = start_simulation(3, step_count=1000)
-    simulation, peers = start_simulation(3, step_count=1000)
-    world, checker = simulation.world, simulation.checker
-    lagging, follower, leader = sorted(peers, key=lambda peer: peer.node.consensus.is_leader)
-    lagging.stop()
-    contents = follower.disk.copy_contents()
-
-    def cut_link_at_vote(message):
-        checker.check_sent_message(follower, message)
-        if isinstance(message, Accepted) and leader.node.consensus.proposal.record.amendments:
-            simulation.network.cuts["test"] = {(follower.name, leader.name)}
-
-    follower.host.on_send = cut_link_at_vote
-    step = commit_amendment(simulation, [follower, leader], 900)
-    wait_for_step(simulation, step, [follower])
-    reported = checker.records[step - 1]
-    if (leader.committed_step, leader.node.consensus.accepted_step) != (step - 1, step):
-        pytest.fail(f"the leader has logged step {step}, or has not voted for it")
-    wait_for_step(abandoned, step + 4, old_peers)
-    for peer in (*peers, *old_peers):
-        peer.stop()
-        peer._checker = Mock()  # It would reject the second history at once.
-    del simulation.network.cuts["test"]
-    if is_abandoned:
-        contents = abandoned.peers[follower.name].disk.copy_contents()
-    follower.disk.replace_contents(contents)
-    lagging.start()
-    follower.start()
-    world.run_until(lambda: False, 10)
-    leader.start()
-    wait_for_step(simulation, step + 6, [leader, lagging])
-    return hash_record(reported), get_record_hash(leader.node.context.store.log.read_record(step))
-
-
-def test_vote_preserves_a_reported_step_beside_a_backup_of_the_same_history():
-    reported_hash, logged_hash = restore_history_after_reported_step(is_abandoned=False)
-    assert logged_hash == reported_hash
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fetched record replaces the vote")
-def test_vote_preserves_a_reported_step_beside_an_abandoned_history():
-    reported_hash, logged_hash = restore_history_after_reported_step(is_abandoned=True)
-    assert logged_hash == reported_hash
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no leader plans the step")
-def test_mesh_recomputes_a_change_of_members_in_the_live_backup_of_a_lab_without_workers():
-    simulation, peers = restore_live_backup(has_member_change=True, worker_counts=[0, 1, 1])
-    wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
@@ -213,20 +135,3 @@ def test_lone_member_recomputes_an_old_record_that_is_lost_from_every_file():
     peer.start()
     wait_for_step(simulation, 30, [peer])
     assert not open_store(simulation, peer).log.list_lost_steps()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rejection blames the leader")
-def test_contradicting_histories_with_equal_weights_blame_no_machine(caplog):
-    meshes = [start_simulation(2, step_count=1000) for _ in range(2)]
-    for from_step, (simulation, peers) in enumerate(meshes, 900):
-        approve_amendment(simulation, peers, from_step)
-        wait_for_step(simulation, 6, peers)
-        for peer in peers:
-            peer.stop()
-            peer._checker = Mock()  # It would reject the second history at once.
-    (_, old_peers), (simulation, peers) = meshes
-    peers[-1].disk.replace_contents(old_peers[-1].disk.copy_contents())
-    for peer in peers:
-        peer.start()
-    simulation.world.run_until(lambda: "is faulty" in caplog.text, 20)
-    assert "is faulty" not in caplog.text

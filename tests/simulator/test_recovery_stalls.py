@@ -2,10 +2,12 @@
 
 import pytest
 
-from burstmesh.testbed.simulator.runtime import ViolationError
+from burstmesh.mesh.consensus.decision import LOST_STEP_TIMEOUT_S
+from burstmesh.storage.lone_member import LostStepError
 from tests.simulator.test_disk_repair import open_store
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_log_copy import create_profile
+from tests.simulator.test_unreproducible_steps import wait_for_exits
 from tests.support.mesh_simulation import start_simulation
 
 
@@ -44,7 +46,8 @@ def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):
     backups = {peer: (peer.disk.copy_contents(), peer.members_file) for peer in peers}
     for peer in peers:
         peer.start()
-    if has_member_change:
+    if has_member_change:  # The backups can have the gradient of the next step.
+        wait_for_step(simulation, len(simulation.checker.records) + 1, peers)
         simulation.change_members("move", peers[-1].name)
         simulation.world.run_until(lambda: holder.pinned_members_step, 100)
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
@@ -64,30 +67,26 @@ def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):
     return simulation, peers
 
 
-STALLS = pytest.mark.xfail(strict=True, raises=ViolationError, reason="no leader plans the step")
-
-
-@pytest.mark.parametrize(
-    ("has_member_change", "worker_counts"),
-    [
-        (False, [0, 1, 1]),
-        pytest.param(True, [1, 0, 0], marks=STALLS),
-        pytest.param(True, None, marks=STALLS),
-    ],
-)
-def test_mesh_recomputes_the_logged_steps_of_a_live_backup(has_member_change, worker_counts):
+def test_mesh_recomputes_the_logged_steps_of_a_live_backup():
     """The checker rejects a second record of any step."""
-    simulation, peers = restore_live_backup(has_member_change, worker_counts=worker_counts)
+    simulation, peers = restore_live_backup(has_member_change=False, worker_counts=[0, 1, 1])
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
 
 
-def test_outdated_member_does_not_vote_or_commit_if_a_recomputation_would_differ():
-    simulation, peers = restore_live_backup(has_member_change=True, is_noisy=True)
-    holder = peers[0]
-    step = holder.committed_step
+@pytest.mark.parametrize(
+    ("worker_counts", "is_noisy"), [([1, 0, 0], False), ([0, 1, 1], False), (None, True)]
+)
+def test_mesh_names_a_fork_if_a_live_backup_has_logged_a_change_of_members(worker_counts, is_noisy):
+    """The member that has pinned the change must not vote, so no leader can plan the step."""
+    simulation, peers = restore_live_backup(True, is_noisy, worker_counts)
+    simulation.world.run_until(lambda: False, 5)
+    holder, step = peers[0], peers[0].committed_step
 
     def check_peers():
         assert not (holder.node.consensus.is_member or holder.node.is_ready)
         assert max(peer.committed_step for peer in peers) == step
 
-    simulation.world.run_until(check_peers, 120)
+    simulation.world.run_until(check_peers, LOST_STEP_TIMEOUT_S - 10)
+    for error in wait_for_exits(simulation, peers):
+        assert isinstance(error, LostStepError)
+        assert f"fork PEER_DIR --step {step} " in str(error)

@@ -9,6 +9,7 @@ from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage import identity
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.scenario import create_scenario
+from burstmesh.training.record import SlotId
 from tests.support.mesh_simulation import start_simulation
 
 pytestmark = pytest.mark.usefixtures("allow_lone_changes")
@@ -67,9 +68,9 @@ def test_replay_of_lone_steps_is_no_recovery(is_interrupted, monkeypatch):
 
 def test_lone_member_that_fetches_a_change_of_members_recovers_again():
     voter = Consensus("a", VoteState(), is_trusted=False, nonce=1)
-    voter.advance(5, ["a"], 0, is_member=True)
+    voter.advance(SlotId(5), ["a"], 0, is_member=True)
     assert voter.state.is_recovered
-    voter.advance(6, ["a", "b"], 6, is_member=True)
+    voter.advance(SlotId(6), ["a", "b"], 6, is_member=True)
     assert voter.is_recovering
 
 

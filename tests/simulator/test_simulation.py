@@ -14,6 +14,8 @@ from tests.support.runs import run_cli, write_run
 
 QUICK_BOUNDS = (
     Bounds(commits=3),
+    Bounds(commits=3, control_proposers="a"),
+    Bounds(faults=(("a", "wipe"),), control_proposers="a"),
     Bounds(2, commits=2, faults=(("a", "wipe"),)),
     Bounds(faults=(("a", "wipe"),)),
     Bounds(faults=(("c", "rollback"),)),

@@ -1,5 +1,7 @@
 """A restored mesh exits only if no member can supply a logged step that it fails to recompute."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -105,7 +107,7 @@ def test_member_whose_log_contradicts_the_majority_exits_with_a_remedy_and_stall
     holder.start()
     (error,) = wait_for_exits(simulation, [holder])
     assert isinstance(error, InputError)
-    assert f"record of step {record.step} contradicts the log" in str(error)
+    assert f"history at step {record.step} contradicts the log" in str(error)
     assert open_store(simulation, holder).log.head.record_hash == hash_record(record)
     wait_for_step(simulation, len(simulation.checker.records) + 8, others)
 
@@ -137,13 +139,20 @@ def test_restored_mesh_repeats_the_amendment_that_one_member_has_logged(member_c
 
 @pytest.mark.parametrize("holder_index", [0, -1])
 def test_mesh_decides_the_steps_whose_records_the_longest_log_has_lost(holder_index):
+    """The fence makes them another history, which the holder's last record contradicts."""
     simulation, peers = restore_backups()
     log, records = open_store(simulation, peers[holder_index]).log, simulation.checker.records
     log.add_entries([LogEntry(records[-1], 0.0, StoredData.NOTHING)])
     assert log.list_lost_steps()
     for peer in peers:
+        peer._checker = Mock()  # It would reject the second history at once.
         peer.start()
+    (error,) = wait_for_exits(simulation, [peers.pop(holder_index)])
+    assert f"step {len(records)} contradicts the log" in str(error)
     wait_for_step(simulation, len(records) + 3, peers)
+    for peer in peers:
+        log = open_store(simulation, peer).log
+        assert all(log.read_record(record.step).checksum == record.checksum for record in records)
 
 
 def test_member_that_starts_with_a_contradicting_complete_record_exits():

@@ -90,14 +90,17 @@ def test_file_of_a_forks_parent_is_refused(
     assert read_files(tmp_path) == files
 
 
-def test_earlier_releases_directory_keeps_its_format_and_its_previous_vote(parents, tmp_path):
+def test_earlier_releases_directory_keeps_its_previous_vote_and_its_untagged_files(
+    parents, tmp_path
+):
     run, root = parents
     directory = shutil.copytree(root / "untagged", tmp_path / "copy")
     run_reference(run, directory, 1, 22)
     previous, state = read_files(directory)["vote-1"], write_vote(directory, 22)
     assert read_files(directory)["vote-1"] == previous
     data = DiskDirectory(directory / "data")
-    assert (VoteFile(data, None).stored_state, identity.read_format_version(data)) == (state, 4)
+    assert VoteFile(data, None).stored_state == state
+    assert identity.read_format_version(data) == identity.FORMAT_VERSION
     assert len(read_steps(directory)) == 22
 
 

@@ -107,7 +107,7 @@ def test_directory_of_another_run_is_refused_and_unchanged(directory, tmp_path):
 
 def test_later_format_version_is_refused(directory, monkeypatch):
     monkeypatch.setattr(identity, "FORMAT_VERSION", 1)
-    with pytest.raises(InputError, match="format version 5"):
+    with pytest.raises(InputError, match="format version 6"):
         read_steps(directory)
 
 

@@ -1,12 +1,11 @@
 """Routes the requests for records, gradients, snapshots and manifests, and their replies."""
 
 from burstmesh.mesh.context import MAX_STEP, MeshContext
-from burstmesh.mesh.messages import FetchReply, FetchReport, ItemKey
+from burstmesh.mesh.messages import FetchReply, FetchReport, ItemKey, LogReport
 from burstmesh.mesh.replication.fetch_server import FetchServer
-from burstmesh.mesh.replication.head_comparison import HEAD_HASH_BYTES, HeadComparison
-from burstmesh.mesh.replication.lone_history import check_fetched_records, is_log_in_doubt
+from burstmesh.mesh.replication.head_comparison import HeadComparison
+from burstmesh.mesh.replication.lone_history import is_log_in_doubt
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
-from burstmesh.mesh.replication.repair import decode_records
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.runtime import Buffer
 
@@ -34,8 +33,7 @@ class FetchRouter:
 
     def handle_fetch(self, sender: str, key: ItemKey) -> None:
         context = self._context
-        is_in_doubt = is_log_in_doubt(context.membership) and sender != context.settings.name
-        if is_in_doubt or self.head_comparison.is_fetch_refused(sender):
+        if is_log_in_doubt(context.membership) and sender != context.settings.name:
             context.neighbors.send(sender, FetchReply(key, is_found=False))
         else:
             self._server.handle_fetch(sender, key)
@@ -44,8 +42,6 @@ class FetchRouter:
         """Handle any reply but a manifest's."""
         if reply.is_found:
             self._fetched_keys.add(reply.key)
-            if reply.key.kind == "records" and is_log_in_doubt(self._context.membership):
-                check_fetched_records(self._context.store.log, decode_records(payload))
         self._context.catch_up.handle_reply(sender, reply, payload)
 
     def handle_link_close(self, name: str) -> None:
@@ -64,5 +60,8 @@ class FetchRouter:
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
             logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
-            head_hash=self._context.replica.head.record_hash[:HEAD_HASH_BYTES],
         )
+
+    def build_log_report(self) -> LogReport:
+        context, names = self._context, tuple(sorted(self.head_comparison.contradicted_names))
+        return LogReport(context.control.head, context.consensus.state.is_fencing, names)

@@ -10,6 +10,7 @@ from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import ElectionReport, Heartbeat
 from burstmesh.mesh.planning.link_probe import ProbeSchedule
 from burstmesh.mesh.step_driver import StepDriver
+from burstmesh.training.record import StepRecord
 
 
 class Leadership:
@@ -54,15 +55,23 @@ class Leadership:
         context, consensus, replica = self._context, self._consensus, self._replica
         self._driver.planner.remember_labs(peers)
         record, fetched_at = consensus.inherited, self._runtime.get_time()
-        if record and replica.find_missing(record.step, record.gradient_hashes):
+        if isinstance(record, StepRecord) and replica.find_missing(
+            record.step, record.gradient_hashes
+        ):
             fetched_at = context.catch_up.fetcher.progress_at
         can_propose = self._driver.is_step_expected or consensus.accepted_step == replica.step
         if len(context.membership.pinned_members) > 1:
             # It proposes no logged step, and without either record it cannot confirm one.
             lost_steps = context.store.log.list_lost_steps()
             can_propose &= not (replica.step in lost_steps and replica.step + 1 in lost_steps)
-        timeout_s = self._neighbors.timeout_s
-        self._election.update_role(peers, timeout_s, fetched_at, self.is_slow, can_propose)
+        # A peer without a next step cannot evaluate the record that it might inherit.
+        has_requests = context.control.has_requests and not (
+            self._driver.is_finished and self._driver.accepted_step >= replica.step
+        )
+        can_propose |= has_requests and self._driver.is_finished
+        self._election.update_role(
+            peers, self._neighbors.timeout_s, fetched_at, self.is_slow, can_propose, has_requests
+        )
         context.vote_writer.flush()
         if consensus.is_leader and consensus.ballot:
             self._revise_plans(consensus.ballot, peers)

@@ -5,6 +5,7 @@ from functools import partial
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import Heartbeat, MembershipReport
+from burstmesh.training.record import SlotId
 
 
 class MemberTracker:
@@ -28,8 +29,15 @@ class MemberTracker:
         steps = (heartbeat.membership.step for heartbeat in self._neighbors.reachable.values())
         return self._membership.step >= max([self.logged_membership_step, *steps])
 
+    @property
+    def head(self) -> SlotId:
+        """The last logged slot of the replica's committed step."""
+        head = self._context.replica.head
+        slot_id = self._log.get_last_slot(head.step)
+        return slot_id if slot_id.index else SlotId.from_hash(head.step, 0, head.record_hash)
+
     def advance_consensus(self) -> None:
-        """Tell the consensus core the committed step, and who decides the next one."""
+        """Tell the consensus core the last committed slot, and who decides the next one."""
         replica, membership = self._context.replica, self._membership
         step, pinned_step = replica.head.step, membership.pinned_members_step
         changes = list_member_changes(self._log, membership.pinned_members, pinned_step)
@@ -40,7 +48,7 @@ class MemberTracker:
             self.uncertain_step = None  # A lone member pins a new one before it votes again.
         self.pin_members()
         self._consensus.advance(
-            step,
+            self.head,
             membership.names,
             membership.step,
             membership.is_member and not self.uncertain_step,
@@ -57,11 +65,16 @@ class MemberTracker:
             pin = partial(context.ports.pin_members, membership.pinned_members)
             context.runtime.call_later(0, pin)
 
-    def merge_announcements(self, heartbeat: Heartbeat) -> bool:
-        """Return whether `heartbeat` shows a new change of members or a new incarnation."""
+    def merge_announcements(self, sender: str, heartbeat: Heartbeat) -> bool:
+        """Return whether `heartbeat` shows a new change of members or a new incarnation.
+
+        The incarnations of another history would make all members recover. A sender is reachable
+        only once both logs have been compared.
+        """
         step = max([heartbeat.membership.step, *heartbeat.membership.missed_changes])
         is_change_new = self._consensus.merge_membership_step(step)
-        return self._consensus.merge_incarnations(heartbeat.vote.incarnations) or is_change_new
+        incarnations = heartbeat.vote.incarnations if sender in self._neighbors.reachable else {}
+        return self._consensus.merge_incarnations(incarnations) or is_change_new
 
     def handle_tick(self) -> None:
         consensus = self._consensus

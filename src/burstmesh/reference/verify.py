@@ -66,11 +66,13 @@ def compare_runs(runs: Sequence[StoredRun]) -> list[str]:
         if step := _find_differing_step(stored, longest, lambda record: record.checksum):
             differences.append(f"{stored.path} and {longest.path} differ at step {step}")
             continue
-        # The members of one mesh also have equal members and amendments in their records.
+        # The members of one mesh also have equal members, amendments and control entries.
         mesh_runs = (other for other in runs if _is_same_mesh(stored, other))
-        expected = max(mesh_runs, key=lambda other: other.step, default=stored)
+        expected = max(mesh_runs, key=lambda r: r.store.log.get_last_slot(r.step), default=stored)
         if step := _find_differing_step(stored, expected, get_record_hash):
             differences.append(f"{stored.path} and {expected.path} differ at step {step}")
+        elif expected.store.log.is_contradicted(stored.store.log.get_last_slot(stored.step)):
+            differences.append(f"{stored.path} and {expected.path} differ after step {stored.step}")
     return differences
 
 
@@ -132,10 +134,11 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
 def _is_logged(log: RecordLog, record: StepRecord, is_required: bool) -> bool:
     if not (expected := log.read_record(record.step)):
         return not is_required
-    # The trainer changes no members and knows later amendments, so its hashes can differ.
+    # The trainer has no members or control entries and knows later amendments, so hashes differ.
     record = replace(
         record,
         members=expected.members,
+        control_entries=expected.control_entries,
         parent_hash=expected.parent_hash,
         fingerprint=expected.fingerprint,
     )

@@ -11,7 +11,7 @@ from burstmesh.storage.frames import Frame, read_frame
 from burstmesh.training.record import hash_bytes
 
 TAGGED_FORMAT_VERSION = 5
-"""A directory of an earlier format may also hold an earlier release's files, which have no tag."""
+"""The files of earlier formats have no tag."""
 IDENTITY_NAME = "identity"
 IDENTITY_NAMES = (IDENTITY_NAME, "identity-copy")
 """No other file, and no other member, can replace all that a corrupt identity has held."""
@@ -22,6 +22,12 @@ class IdentityFile(msgspec.Struct, omit_defaults=True):
     identity: msgspec.Raw
     reference_id: str = ""
     """Random for each reference run, which has no fork id."""
+    has_untagged_files: bool = False
+    """The directory was created with a format before TAGGED_FORMAT_VERSION."""
+
+    @property
+    def requires_tags(self) -> bool:
+        return self.format_version >= TAGGED_FORMAT_VERSION and not self.has_untagged_files
 
 
 class _ForkIdentity(msgspec.Struct):
@@ -67,7 +73,7 @@ class ForkTag:
 
     def _load_identity(self) -> None:
         stored = read_identity_file(self._directory)
-        self._is_required = bool(stored and stored.format_version >= TAGGED_FORMAT_VERSION)
+        self._is_required = bool(stored and stored.requires_tags)
         if stored:
             identity = msgspec.json.decode(stored.identity, type=_ForkIdentity)
             suffix = stored.reference_id or identity.founders_id

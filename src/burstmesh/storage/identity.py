@@ -15,23 +15,18 @@ from burstmesh.storage.files import Directory
 from burstmesh.storage.fork_tag import (
     IDENTITY_NAME,
     IDENTITY_NAMES,
-    TAGGED_FORMAT_VERSION,
     IdentityFile,
     read_identity_file,
 )
 from burstmesh.storage.frames import read_frame, write_frame
-from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME, UNREADABLE_PREFIX
+from burstmesh.storage.log import ARCHIVE_NAME, COPY_NAME, FILE_NAME, UNREADABLE_PREFIX, RecordLog
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.snapshots import COMPLETE_PREFIXES
 from burstmesh.storage.votes import VOTE_FILE_NAMES, VoteFile, read_committed_step
 from burstmesh.training.record import hash_bytes
 
 FORMAT_VERSION = 5
-"""The version of every file in a new data directory."""
-MAX_RAISED_FORMAT_VERSION = 4
-"""Includes the earlier versions. The next one needs a fork tag, which their files lack."""
-MIN_WRITTEN_FORMAT_VERSION = 3
-"""That of the files that a peer writes before it has reached a majority."""
+"""A start raises every directory to this version, before it writes anything else."""
 _TAGGED_PREFIXES = (FILE_NAME, UNREADABLE_PREFIX, *VOTE_FILE_NAMES, *COMPLETE_PREFIXES)
 
 
@@ -94,15 +89,9 @@ def read_log_fingerprint(directory: Directory) -> bytes | None:
 
 
 def claim_directory(
-    directory: Directory,
-    identity: RunIdentity,
-    keeps_format: bool = False,
-    is_reference: bool = False,
+    directory: Directory, identity: RunIdentity, is_reference: bool = False
 ) -> None:
-    """Record `identity` in `directory`. Raise InputError if it holds another run's data.
-
-    With `keeps_format`, the release that has written the directory can still open it.
-    """
+    """Record `identity` in `directory`. Raise InputError if it holds another run's data."""
     stored, log_fingerprint = read_identity(directory), read_log_fingerprint(directory)
     fingerprint = log_fingerprint or identity.fingerprint
     # A vote for step 1 binds the directory too. The accepted record holds its run's fingerprint.
@@ -123,23 +112,21 @@ def claim_directory(
         is_tag_replaced = bool(_find_other_founders_id(directory, stored, identity.founders_id))
         if not is_tag_replaced:  # The files' tag includes it.
             identity = replace(identity, founders_id=stored.founders_id)
-    version, reference_id = MAX_RAISED_FORMAT_VERSION, ""
-    encoded = msgspec.Raw(msgspec.json.encode(identity))
     if stored and (stored_file := read_identity_file(directory)):
-        stored_version, reference_id = stored_file.format_version, stored_file.reference_id
+        has_untagged_files, reference_id = not stored_file.requires_tags, stored_file.reference_id
+        if stored_file.format_version < FORMAT_VERSION:
+            RecordLog(directory, fingerprint)  # A start that a foreign log fails changes nothing.
         if is_tag_replaced:  # A crash before the new vote is like a lost disk: the peer recovers.
             reference_id = ""
             for name in VOTE_FILE_NAMES:
                 directory.remove(name)
-        version = max(stored_version, MIN_WRITTEN_FORMAT_VERSION if keeps_format else version)
-        is_same_run = (stored.fields, stored.fork_id) == (identity.fields, identity.fork_id)
-        # An earlier format lacks keys of the present run config, and its release refuses those.
-        is_kept = is_same_run and version < MAX_RAISED_FORMAT_VERSION
-        if is_kept or (stored == identity and stored_version == version):
-            encoded = stored_file.identity
-    elif not any(name.startswith(_TAGGED_PREFIXES) for name in directory.list_files()):
-        version, reference_id = FORMAT_VERSION, secrets.token_hex(8) if is_reference else ""
-    payload = msgspec.json.encode(IdentityFile(version, encoded, reference_id))
+    else:
+        has_untagged_files = any(n.startswith(_TAGGED_PREFIXES) for n in directory.list_files())
+        reference_id = secrets.token_hex(8) if is_reference and not has_untagged_files else ""
+    encoded = msgspec.Raw(msgspec.json.encode(identity))
+    payload = msgspec.json.encode(
+        IdentityFile(FORMAT_VERSION, encoded, reference_id, has_untagged_files)
+    )
     for name in IDENTITY_NAMES:
         if not (frame := read_frame(directory, name)) or frame.payload != payload:
             temporary_name = f"partial-{name}"
@@ -178,7 +165,7 @@ def _find_other_founders_id(directory: Directory, stored: RunIdentity, founders_
     """Return the id in the tag of `directory`, if it differs from a peer's `founders_id`."""
     stored_file = read_identity_file(directory)
     # An earlier format has no id, or one that was derived after the loss of its identity.
-    if not (founders_id and stored_file and stored_file.format_version >= TAGGED_FORMAT_VERSION):
+    if not (founders_id and stored_file and stored_file.requires_tags):
         return ""
     stored_id = stored_file.reference_id or stored.founders_id
     return "" if stored_id == founders_id else stored_id

@@ -5,6 +5,8 @@ of a step supersedes its earlier ones, and `log` follows the archive. A corrupt 
 step and no other, until a later entry replaces it.
 
 A lone member also appends each entry to `log-copy`, which supplies the steps that `log` has lost.
+
+Control entries are in `log-tail` until the next step's record includes them.
 """
 
 import threading
@@ -34,8 +36,9 @@ from burstmesh.storage.log_entries import (
     read_entry_or_raise,
     scan_entries,
 )
+from burstmesh.storage.log_tail import TAIL_NAMES, LogTail
 from burstmesh.storage.reads import ReadError
-from burstmesh.training.record import ChainHead, StepRecord, decode_amendments
+from burstmesh.training.record import ChainHead, ControlEntry, SlotId, StepRecord, decode_amendments
 
 FILE_NAME = "log"
 ARCHIVE_NAME = "log-archive"
@@ -115,6 +118,24 @@ class RecordLog:
         record = self.read_record(step)
         return None if record is None or is_abbreviated(record) else record
 
+    def get_control_entries(self, step: int) -> tuple[ControlEntry, ...]:
+        """Return the logged control entries between the records of `step` and `step + 1`."""
+        return self._control_entries.get(step, ())
+
+    def get_last_slot(self, step: int) -> SlotId:
+        """Return the last logged slot of `step`. Its digest is 0 if that record is lost."""
+        entries = self.get_control_entries(step)
+        return entries[-1].slot_id if entries else SlotId(step, 0, self._get_digest(step))
+
+    def is_contradicted(self, slot_id: SlotId) -> bool:
+        """Return whether the log shows that `slot_id` is of another history. It reads no file."""
+        step, index = slot_id.position
+        if not index:
+            return self._get_digest(step) not in (0, slot_id.digest)
+        has_successor = self._get_digest(step + 1) != 0  # First, as the log's thread sets it last.
+        entries = self.get_control_entries(step)
+        return entries[index - 1].slot_id != slot_id if index <= len(entries) else has_successor
+
     def read_latest_record(self) -> StepRecord | None:
         """Return the last complete record. It holds the amendments of all steps up to its own."""
         records = map(self.read_complete_record, range(self.head.step, 0, -1))
@@ -183,6 +204,15 @@ class RecordLog:
                 entries.append(LogEntry(record, time, stored_data))
         self.add_entries(entries)
 
+    def append_control_entries(self, entries: tuple[ControlEntry, ...]) -> None:
+        """Durably log consecutive `entries`, unless another slot follows their parent by now."""
+        step = entries[0].step
+        if entries[0].parent_id == self.get_last_slot(step) and not self._get_digest(step + 1):
+            entries = self.get_control_entries(step) + entries
+            for tail in self._tails[: 1 + self._has_copy]:
+                tail.write_entries(entries)
+            self._index_control_entries(step, entries)
+
     def check_records(self, records: list[StepRecord], allows_gaps: bool = True) -> None:
         """Raise InputError if one of the ascending `records` contradicts a logged record."""
         head = self.head
@@ -194,12 +224,13 @@ class RecordLog:
                 known = self.read_entry(record.step)
                 known_hash = known and get_record_hash(known.record)
                 is_consistent = known_hash in (None, get_record_hash(record))
-            if not is_consistent:
+            entries = self.get_control_entries(record.step - 1)
+            if not is_consistent or record.control_entries[: len(entries)] != entries:
                 raise InputError(self.describe_contradiction(record.step))
 
     def describe_contradiction(self, step: int) -> str:
         return (
-            f"the committed record of step {step} contradicts the log of "
+            f"the committed history at step {step} contradicts the log of "
             f"{self._directory}, so the history has split, as it can after a majority was "
             "restored from backups; compare the members' directories with `burstmesh "
             "verify`, and move this data directory away to follow the other members"
@@ -332,6 +363,11 @@ class RecordLog:
         self._complete_fingerprints: dict[int, bytes] = {}
         self._distinct_fingerprints: dict[bytes, bytes] = {}
         """Equal ones share one object, since each holds a list of amendments."""
+        self.request_slots: dict[tuple[str, int], SlotId] = {}
+        """The slot of each control entry, by its member and request id."""
+        self._control_entries: dict[int, tuple[ControlEntry, ...]] = {}
+        self._digests = array("Q", [SlotId.from_hash(0, 0, self._fingerprint).digest])
+        """The `SlotId.digest` of each step's record, or 0 if it is lost."""
         self._locations = array("q")
         self._lost_steps: set[int] = set()
         self._corrupt_steps: set[int] = set()
@@ -350,6 +386,20 @@ class RecordLog:
         self.copied_steps: set[int] = set()
         """The steps that only the copy has."""
         self._merge_copy()
+        self._tails = [LogTail(self._directory, name, self.fork_tag) for name in TAIL_NAMES]
+        for entry in (entry for tail in self._tails for entry in tail.entries):
+            step = entry.step
+            if entry.parent_id == self.get_last_slot(step) and not self._get_digest(step + 1):
+                self._index_control_entries(step, (*self.get_control_entries(step), entry))
+
+    def _get_digest(self, step: int) -> int:
+        return self._digests[step] if 0 <= step < len(self._digests) else 0
+
+    def _index_control_entries(self, step: int, entries: tuple[ControlEntry, ...]) -> None:
+        for entry in entries[len(self.get_control_entries(step)) :]:
+            self.request_slots[entry.member, entry.request_id] = entry.slot_id
+        if entries:
+            self._control_entries[step] = entries
 
     def _merge_copy(self) -> None:
         for entry, offset, end in scan_entries(self._directory, COPY_NAME):
@@ -375,8 +425,12 @@ class RecordLog:
             self.member_changes[record.step] = record.members
         if scanned.entry.stored_data != StoredData.NOTHING:
             self.held_step = record.step
+        head = _get_head(record)
+        self._index_control_entries(record.step - 1, record.control_entries)
+        self._digests.extend([0] * (record.step + 1 - len(self._digests)))
+        self._digests[record.step] = SlotId.from_hash(record.step, 0, head.record_hash).digest
         if record.step >= self.head.step:
-            self.head = _get_head(record)
+            self.head = head
         # Last, so that another thread finds the members of a step that is no longer lost.
         self._lost_steps.discard(record.step)
         self._corrupt_steps.discard(record.step)
@@ -444,6 +498,8 @@ class RecordLog:
 def rewrite_last_append(directory: Directory) -> None:
     """Make the entries durable that an earlier process may have failed to sync."""
     rewrite_file(directory, FILE_NAME, max(0, directory.get_size(FILE_NAME) - MAX_APPEND_BYTES))
+    for name in TAIL_NAMES:
+        rewrite_file(directory, name)
 
 
 def finish_replacements(directory: Directory) -> None:

@@ -46,8 +46,8 @@ def may_have_grown(directory: Directory, digest_directory: Directory | None) -> 
 
 def find_voted_entry(directory: Directory, log: RecordLog) -> LogEntry | None:
     """Return the accepted record that continues `log`, with the time of its parent."""
-    accepted = read_stored_vote_state(directory).accepted
-    if not (accepted and log.head.is_parent_of(accepted[1])):
+    accepted = read_stored_vote_state(directory).accepted_record
+    if not (accepted and log.head.is_parent_of(accepted)):
         return None
     parent = log.read_entry(log.head.step)
-    return LogEntry(accepted[1], parent.committed_at if parent else 0.0)
+    return LogEntry(accepted, parent.committed_at if parent else 0.0)

@@ -67,12 +67,7 @@ def recover_store(
         )
 
     try:
-        claim_directory(
-            directory,
-            identity,
-            keeps_format=(member_count or 1) > 1,
-            is_reference=member_count is None,
-        )
+        claim_directory(directory, identity, is_reference=member_count is None)
         finish_replacements(directory)
         rewrite_last_append(directory)
         for name in VOTE_FILE_NAMES:

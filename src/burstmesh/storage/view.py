@@ -1,9 +1,10 @@
 """A consistent, read-only view of a data directory that a running process may be changing.
 
-The view holds every file open, so pruning removes nothing from it. Apart from the vote files,
-which it copies, a writer only appends to a file or replaces it whole. The votes are read first,
-then the sizes of the log's copy and of the log are fixed, then the other files are opened. That is
-the reverse of the writer's order, so whatever a vote or an entry promises is in the view.
+The view holds every file open, so pruning removes nothing from it. Apart from the vote files
+and the log's tail, which it copies, a writer only appends to a file or replaces it whole. Those are
+read first, then the sizes of the log's copy and of the log are fixed, then the other files are
+opened. That is the reverse of the writer's order, so whatever a vote or an entry promises is in the
+view.
 """
 
 import os
@@ -16,6 +17,7 @@ from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.log import COPY_NAME
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
+from burstmesh.storage.log_tail import TAIL_NAMES
 from burstmesh.storage.reads import ReadError
 from burstmesh.storage.snapshots import VERIFIED_PREFIX
 from burstmesh.storage.votes import VOTE_FILE_NAMES
@@ -51,14 +53,14 @@ class DirectoryView:
                 os.close(descriptor)
 
     def list_files(self) -> list[str]:
-        return [*self._votes, *self._files]
+        return [*self._copies, *self._files]
 
     def get_size(self, name: str) -> int:
-        return self._files[name][1] if name in self._files else len(self._votes.get(name, b""))
+        return self._files[name][1] if name in self._files else len(self._copies.get(name, b""))
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         if name not in self._files:
-            return self._votes.get(name, b"")[offset : offset + size]
+            return self._copies.get(name, b"")[offset : offset + size]
         descriptor, file_size = self._files[name]
         if descriptor is None:
             raise ReadError(f"cannot open {self.path / name}")
@@ -74,21 +76,21 @@ class DirectoryView:
         """Return False if a file was removed or renamed meanwhile."""
         self.close_files()
         directory = self._directory
-        self._votes = {name: self._read_vote_file(name) for name in VOTE_FILE_NAMES}
+        self._copies = {name: self._copy_file(name) for name in (*VOTE_FILE_NAMES, *TAIL_NAMES)}
         earlier_names = directory.list_files()
         log_names = (COPY_NAME, LOG_FILE_NAME)
         if not all(self._open_file(name) for name in log_names if name in earlier_names):
             return False
         # A marker is created after its snapshot, which only a later listing is certain to have.
         later_names = (n for n in directory.list_files() if not n.startswith(VERIFIED_PREFIX))
-        names = {*earlier_names, *later_names} - {*log_names, *VOTE_FILE_NAMES}
+        names = {*earlier_names, *later_names} - {*log_names, *self._copies}
         return all(
             self._open_file(name)
             for name in names
             if self._is_included(name) and not name.startswith((".", "partial-"))
         )
 
-    def _read_vote_file(self, name: str) -> bytes:
+    def _copy_file(self, name: str) -> bytes:
         try:
             return self._directory.read(name, 0, self._directory.get_size(name))
         except ReadError:

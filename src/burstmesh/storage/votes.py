@@ -8,7 +8,7 @@ from burstmesh.errors import InputError
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.fork_tag import ForkTag, hash_tag
 from burstmesh.storage.frames import read_frame, write_frame
-from burstmesh.training.record import StepRecord, hash_bytes
+from burstmesh.training.record import SlotValue, StepRecord, hash_bytes
 
 SEQUENCE = struct.Struct("<Q")
 _COUNT_BITS = 32
@@ -21,10 +21,16 @@ class StoredVoteState(msgspec.Struct, array_like=True):
     """The consensus core's VoteState, as far as storage interprets it."""
 
     promised: object = None
-    accepted: tuple[object, StepRecord] | None = None
+    accepted: tuple[object, SlotValue] | None = None
     incarnations: object = None
     committed_step: int = 0
     membership_step: int = 0
+
+    @property
+    def accepted_record(self) -> StepRecord | None:
+        """The accepted value, unless it is a control entry."""
+        value = self.accepted[1] if self.accepted else None
+        return value if isinstance(value, StepRecord) else None
 
 
 def read_stored_vote_state(directory: Directory) -> StoredVoteState:

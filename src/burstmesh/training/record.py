@@ -1,8 +1,14 @@
-"""The step record: what peers agree on for one step."""
+"""What peers agree on: a record for each step, and the control entries between two records.
+
+The log is one hash chain of slots. Slot (k, 0) is the record of step k, and slots (k, 1), (k, 2),
+... are the control entries after it. The record of step k + 1 includes those entries, so they are
+stored, fetched and repaired with it.
+"""
 
 import statistics
+from dataclasses import dataclass
 from functools import lru_cache
-from typing import Self
+from typing import Self, TypeAlias
 
 import msgspec
 from blake3 import blake3
@@ -13,6 +19,45 @@ from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 
 FINGERPRINT_BYTES = 32
+
+
+class SlotId(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Identifies a slot's value, and with it the whole log up to that slot."""
+
+    step: int = 0
+    index: int = 0
+    digest: int = 0
+    """The first 64 bits of the value's hash."""
+
+    @classmethod
+    def from_hash(cls, step: int, index: int, value_hash: bytes) -> Self:
+        return cls(step, index, int.from_bytes(value_hash[:8]))
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.step, self.index
+
+
+@dataclass(frozen=True)
+class ControlEntry:
+    """It is encoded as a map and a StepRecord as an array, so their union needs no tag."""
+
+    step: int
+    index: int
+    parent_digest: int
+    request_id: int
+    """Random. The log has at most one entry for each `member` and `request_id`."""
+    member: str
+    command: bytes
+    """The MessagePack encoding of a `Command`. A new kind of command changes no stored format."""
+
+    @property
+    def slot_id(self) -> SlotId:
+        return SlotId.from_hash(self.step, self.index, hash_record(self))
+
+    @property
+    def parent_id(self) -> SlotId:
+        return SlotId(self.step, self.index - 1, self.parent_digest)
 
 
 class StepRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +81,14 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
     """The checksum of the state after the step."""
     members: tuple[Member, ...] | None = None
     """The members that decide the following steps, if this step changes them."""
+    control_entries: tuple[ControlEntry, ...] = ()
+    """Those that were committed between the previous record and this one."""
+
+    @property
+    def parent_id(self) -> SlotId:
+        if self.control_entries:
+            return self.control_entries[-1].slot_id
+        return SlotId.from_hash(self.step - 1, 0, self.parent_hash)
 
     @property
     def held_out_loss(self) -> float | None:
@@ -70,6 +123,9 @@ class StepRecord(msgspec.Struct, frozen=True, array_like=True):
         """This step's context length, if an amendment has set it."""
         changes = (a.model for a in reversed(self.amendments) if a.from_step <= self.step)
         return next((c.context_length for c in changes if c and c.context_length), None)
+
+
+SlotValue: TypeAlias = StepRecord | ControlEntry
 
 
 class ChainHead(msgspec.Struct, frozen=True):
@@ -110,5 +166,8 @@ def hash_bytes(data: Buffer) -> bytes:
     return blake3(data).digest()
 
 
-def hash_record(record: StepRecord) -> bytes:
+def hash_record(record: SlotValue) -> bytes:
+    """The hash omits an empty `control_entries`, a field that records before format 6 lack."""
+    if isinstance(record, StepRecord) and not record.control_entries:
+        return hash_bytes(msgspec.msgpack.encode(msgspec.structs.astuple(record)[:-1]))
     return hash_bytes(msgspec.msgpack.encode(record))

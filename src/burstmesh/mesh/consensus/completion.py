@@ -45,7 +45,7 @@ class RunCompletion:
         is_last = step >= self._replica.run.last_step and not has_later_step
         if not is_last or self._amendments.is_extension_approved:
             self._confirmed_key = None
-        elif consensus.state.is_recovered and self._ledger.is_current:
+        elif consensus.state.is_fenced and self._ledger.is_current:
             count = sum(self._can_confirm(name, heartbeat) for name, heartbeat in peers.items())
             if count >= get_majority(len(consensus.members)):
                 self._confirmed_key = self._build_key()

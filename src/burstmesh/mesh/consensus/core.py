@@ -1,20 +1,21 @@
-"""One Paxos decision for each step.
+"""One Paxos decision for each slot of the log: a step's record, or a control entry.
 
 This module is a pure state machine. Its caller must make the state from `take_output` durable,
 after every record that it has passed to `advance`, before it sends that output's messages.
 
 Invariants:
-- A voter votes only for a record of the step after its committed one, and only for one that it has
-  reproduced: the caller has fsynced the whole gradient and computed the same checksum.
+- A voter votes only for a value that continues its own hash chain. It must have reproduced a
+  record: the caller has fsynced the whole gradient and computed the same checksum.
+- A promise or recovery reply counts only if its sender's head is in the recipient's chain.
 - The value that Paxos preserves is a record's gradient, members and amendments. The other fields
   follow from these, so a new leader computes them again, and a miscomputed record blocks nothing.
-- A promise covers all later steps, so a standing leader commits in one round.
+- A promise covers all later slots, so a standing leader commits in one round.
 - A voter neither promises nor accepts until it has recovered.
 - A record that changes the members needs a majority of the new ones as well. It is logged only once
   such a majority has stored that it is chosen, since a vote alone does not show that to them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -37,14 +38,25 @@ from burstmesh.mesh.consensus.paxos import (
     VoteState,
 )
 from burstmesh.mesh.consensus.recovery import Recovery
-from burstmesh.training.record import StepRecord, hash_record
+from burstmesh.training.record import ControlEntry, SlotId, SlotValue, StepRecord, hash_record
 
 
 class Consensus:
     """One member's roles as voter, leader and learner. Call `advance` first."""
 
-    def __init__(self, name: str, state: VoteState, is_trusted: bool, nonce: int) -> None:
-        """`nonce` must be far from that of any earlier process of this member."""
+    def __init__(
+        self,
+        name: str,
+        state: VoteState,
+        is_trusted: bool,
+        nonce: int,
+        is_contradicted: Callable[[SlotId], bool] = lambda slot_id: False,
+    ) -> None:
+        """`nonce` must be far from that of any earlier process of this member.
+
+        `is_contradicted` returns whether the caller's log shows a slot to be of another history.
+        """
+        self.is_contradicted = is_contradicted
         self.name = name
         self.state = state if is_trusted else replace(state, is_recovered=False)
         self.members: tuple[str, ...] = ()
@@ -54,26 +66,27 @@ class Consensus:
         self.ballot: Ballot | None = None
         """The ballot with which this member campaigns or leads."""
         self.is_leader = False
-        self.inherited: StepRecord | None = None
+        self.inherited: SlotValue | None = None
         """The record whose value this leader must propose, from phase 1."""
         self.proposal: Proposal | None = None
-        self.chosen: StepRecord | None = None
-        """The next step's record, once a quorum has accepted it."""
+        self.chosen: SlotValue | None = None
+        """The open slot's value, once a quorum has accepted it."""
         self._saved_state: VoteState | None = None
         self._outbox: list[tuple[str, ConsensusMessage]] = []
         self._nonce = nonce
         self._departures = Departures()
         self._recovery: Recovery | None = None
         self._promises: dict[str, VoteState] = {}
-        self._proposals: dict[int, Proposal] = {}
-        self._votes: dict[int, dict[str, Accepted]] = {}
+        self._proposals: dict[tuple[int, int], Proposal] = {}
+        self._votes: dict[tuple[int, int], dict[str, Accepted]] = {}
+        """Both are keyed by the position of the slot's parent."""
         self._change_reports: dict[str, Chosen] = {}
         self._stored_hashes: set[bytes] = set()
         self._reproduced_hashes: set[bytes] = set()
 
     @property
     def step(self) -> int:
-        """The step being decided."""
+        """The first step that is not committed."""
         return self.state.committed_step + 1
 
     @property
@@ -82,29 +95,33 @@ class Consensus:
 
     @property
     def accepted_step(self) -> int:
-        return self.state.accepted.record.step if self.state.accepted else 0
+        record = self.state.accepted.record if self.state.accepted else None
+        return record.step if isinstance(record, StepRecord) else 0
+
+    @property
+    def is_slot_free(self) -> bool:
+        """Whether a leader may choose the value of the open slot."""
+        return not (self.inherited or self.proposal or self.chosen)
 
     def take_output(self) -> tuple[VoteState | None, list[tuple[str, ConsensusMessage]]]:
         """Return the state to make durable, if any, and then the (recipient, message) pairs."""
         messages, self._outbox = self._outbox, []
-        saved = self._saved_state
-        if saved and saved.accepted is not None and saved.accepted.record.step < self.step:
-            saved = replace(saved, accepted=None)
         # The log already records progress, so a commit alone costs no write here.
-        if saved and replace(saved, committed_step=self.state.committed_step) == self.state:
+        if self._saved_state and self._saved_state.replace_head(self.state.head) == self.state:
             return None, messages
         self._saved_state = self.state
         return self.state, messages
 
     def get_needed_record(self) -> StepRecord | None:
         """Return the record whose gradient the caller must obtain and evaluate."""
+        proposal = self.proposal or self._get_open_proposal()
         if self._recovery:
             recovered = self._recovery.build_state(self.state)
-            return recovered.accepted.record if recovered and recovered.accepted else None
-        if self.inherited:
-            return self.inherited
-        proposal = self.proposal or self._proposals.get(self.step)
-        return proposal.record if proposal and proposal.ballot >= self.state.promised else None
+            proposal = recovered.accepted if recovered else None
+        elif proposal and proposal.ballot < self.state.promised:
+            proposal = None
+        value = self.inherited or (proposal.record if proposal else None)
+        return value if isinstance(value, StepRecord) else None
 
     def get_outcome(self) -> tuple[object, ...]:
         """Return all that a message can change for the caller, other than `take_output`."""
@@ -118,14 +135,14 @@ class Consensus:
 
     def advance(
         self,
-        committed_step: int,
+        head: SlotId,
         members: Iterable[str],
         membership_step: int,
         is_member: bool,
         are_members_outdated: bool = False,
         departures: Departures | None = None,
     ) -> None:
-        """Note that the caller holds every step up to `committed_step`, and who decides next.
+        """Note that the caller holds every slot up to `head`, and who decides next.
 
         With `are_members_outdated`, the caller knows of a later change of members. A voter that may
         have forgotten votes among the later members must not recover among these. A lone one always
@@ -133,20 +150,18 @@ class Consensus:
         """
         state = self.state
         has_new_members = membership_step != state.membership_step
-        has_advanced = committed_step > state.committed_step
+        has_advanced = head.position > state.head.position
         # A lone member votes for every step, so one that fetches a step has forgotten votes.
         has_forgotten_votes = len(self.members) == 1 and has_advanced and not state.accepted
         self.members = tuple(members)
         is_member = is_member and not (are_members_outdated and len(self.members) == 1)
         must_recover = (
             not is_member
-            or committed_step < state.committed_step
+            or head.position < state.head.position
             or (has_new_members and (state.is_provisional or has_forgotten_votes))
         )
         self.state = replace(
-            state,
-            accepted=state.accepted if committed_step == state.committed_step else None,
-            committed_step=committed_step,
+            state.replace_head(head),
             membership_step=membership_step,
             is_recovered=state.is_recovered and not must_recover,
             is_provisional=state.is_provisional and not has_advanced,
@@ -156,8 +171,8 @@ class Consensus:
         self._change_reports.clear()
         self._stored_hashes.clear()
         self._reproduced_hashes.clear()
-        self._proposals.pop(committed_step, None)
-        self._votes.pop(committed_step, None)
+        self._proposals = {p: value for p, value in self._proposals.items() if p >= head.position}
+        self._votes = {p: votes for p, votes in self._votes.items() if p >= head.position}
         if has_new_members or must_recover:
             self.resign()
             self._recovery = None
@@ -182,6 +197,9 @@ class Consensus:
         if accepted and hash_record(accepted.record) == record_hash:
             self.chosen = accepted.record
 
+    def finish_fence(self) -> None:
+        self.state = replace(self.state, fence_id=0)
+
     def campaign(self, highest_known: Ballot) -> None:
         """Start phase 1 with a ballot above `highest_known`."""
         check_invariant(self.state.is_recovered, "a campaign started before recovery")
@@ -196,14 +214,12 @@ class Consensus:
         self._promises.clear()
         self.ballot, self.is_leader, self.inherited, self.proposal = None, False, None, None
 
-    def propose(self, record: StepRecord) -> None:
-        """Start phase 2. Only a leader without a proposal may, and only for the next step."""
-        is_allowed = self.is_leader and self.proposal is None and record.step == self.step
+    def propose(self, record: SlotValue) -> None:
+        """Start phase 2. Only a leader without a proposal may, and only for the open slot."""
+        is_allowed = self.is_leader and not self.proposal and record.parent_id == self.state.head
         check_invariant(is_allowed, f"a proposal for step {record.step} is not allowed now")
-        inherited = self.inherited or record
         check_invariant(
-            (record.gradient_hashes, record.members, record.fingerprint)
-            == (inherited.gradient_hashes, inherited.members, inherited.fingerprint),
+            _get_decided_fields(record) == _get_decided_fields(self.inherited or record),
             f"the proposal for step {record.step} replaces an accepted value",
         )
         self.inherited, self.proposal = None, Proposal(self.state.promised, record)
@@ -274,15 +290,17 @@ class Consensus:
                 self._queue_message([sender], Promise(state.incarnations, self.state))
             case Promise() if message.state.promised == self.ballot and not self.is_leader:
                 self._promises[sender] = message.state
-            case Accept(proposal=proposal) if self._is_in_window(proposal.record.step):
-                known = self._proposals.get(proposal.record.step)
+            case Accept(proposal=proposal) if self._is_in_window(
+                position := proposal.record.parent_id.position
+            ):
+                known = self._proposals.get(position)
                 if known is None or proposal.ballot > known.ballot:
-                    self._proposals[proposal.record.step] = proposal
+                    self._proposals[position] = proposal
                 # Recovery can adopt a proposal that this voter may not vote for.
                 if proposal == state.accepted and self._can_accept(proposal):
                     self._send_vote(proposal)
-            case Accepted() if self._is_in_window(message.step):
-                votes = self._votes.setdefault(message.step, {})
+            case Accepted() if self._is_in_window(message.parent_position):
+                votes = self._votes.setdefault(message.parent_position, {})
                 if sender not in votes or message.ballot >= votes[sender].ballot:
                     votes[sender] = message
             case Chosen() if message.step == self.step:
@@ -298,13 +316,14 @@ class Consensus:
         self._make_progress()
 
     def _make_progress(self) -> None:
+        self._discard_contradicted_replies()
         if self._recovery:
             self._continue_recovery(self._recovery)
         if self.ballot and not self.is_leader:
             self._count_promises()
-        proposal = self._proposals.get(self.step)
+        proposal = self._get_open_proposal()
         for known in filter(None, (proposal, self.state.accepted) if self._change_reports else ()):
-            self._count_change_reports(known.record)
+            self._count_change_reports(known)
         if proposal is None:
             return
         if proposal != self.state.accepted and self._can_accept(proposal):
@@ -313,11 +332,27 @@ class Consensus:
             self._send_vote(proposal)
         voters = self._list_voters(proposal)
         has_majority = len(voters) >= paxos.get_majority(len(self.members))
-        if has_majority and paxos.has_new_majority(voters, self.members, proposal.record.members):
-            if proposal.record.members:
+        if has_majority and paxos.has_new_majority(voters, self.members, proposal.new_members):
+            if proposal.new_members:
                 self._store_chosen_change(hash_record(proposal.record))
             else:
                 self.chosen = proposal.record
+
+    def _get_open_proposal(self) -> Proposal | None:
+        head = self.state.head
+        proposal = self._proposals.get(head.position)
+        return proposal if proposal and proposal.record.parent_id == head else None
+
+    def _discard_contradicted_replies(self) -> None:
+        """A reply that was ahead of the log on arrival can be contradicted later."""
+        self._promises = {
+            name: reply
+            for name, reply in self._promises.items()
+            if not self.is_contradicted(reply.head)
+        }
+        for name, reply in self._recovery.replies.items() if self._recovery else ():
+            if self._recovery and self.is_contradicted(reply.head):
+                self._recovery = self._recovery.remove_reply(name)
 
     def _store_chosen_change(self, record_hash: bytes) -> None:
         state, step = self.state, self.step
@@ -330,23 +365,23 @@ class Consensus:
             report = Chosen(state.incarnations, self.step, state.chosen_change_hash)
             self._queue_message(self.members, report)
 
-    def _count_change_reports(self, record: StepRecord) -> None:
-        record_hash = hash_record(record)
+    def _count_change_reports(self, proposal: Proposal) -> None:
+        record_hash = hash_record(proposal.record)
         names = [
             name
             for name, report in self._change_reports.items()
             if report.record_hash == record_hash
             and not paxos.is_superseded(self.state, name, report.incarnations)
         ]
-        if names and paxos.has_new_majority(names, self.members, record.members):
-            self.chosen = record
+        if names and paxos.has_new_majority(names, self.members, proposal.new_members):
+            self.chosen = proposal.record
 
     def _can_accept(self, proposal: Proposal) -> bool:
-        return (
-            self.state.is_recovered
-            and proposal.ballot >= self.state.promised
-            and hash_record(proposal.record) in self._reproduced_hashes
-        )
+        if not self.state.is_recovered or proposal.ballot < self.state.promised:
+            return False
+        if isinstance(record := proposal.record, ControlEntry):  # The log can be ahead of `head`.
+            return not self.is_contradicted(record.slot_id)
+        return hash_record(record) in self._reproduced_hashes
 
     def _promise_ballot(self, ballot: Ballot) -> None:
         if ballot != self.ballot:
@@ -354,14 +389,16 @@ class Consensus:
         self.state = replace(self.state, promised=ballot)
 
     def _send_vote(self, proposal: Proposal) -> None:
-        record = proposal.record
-        vote = Accepted(self.state.incarnations, proposal.ballot, record.step, hash_record(record))
+        state, record_hash = self.state, hash_record(proposal.record)
+        vote = Accepted(
+            state.incarnations, proposal.ballot, self.step, record_hash, state.control_count
+        )
         self._queue_message(self.members, vote)
 
     def _list_voters(self, proposal: Proposal) -> list[str]:
         return [
             name
-            for name, vote in self._votes.get(proposal.record.step, {}).items()
+            for name, vote in self._votes.get(self.state.head.position, {}).items()
             if vote.ballot == proposal.ballot
             and name in self.members
             and not paxos.is_superseded(self.state, name, vote.incarnations)
@@ -372,7 +409,7 @@ class Consensus:
         if len(promises) >= paxos.get_majority(len(self.members)):
             # Its own promise can arrive last, and its own vote may be the reason for the campaign.
             states = [self.state, *promises.values()]
-            accepted = paxos.find_highest_accepted(states, self.state.committed_step)
+            accepted = paxos.find_highest_accepted(states, self.state.head)
             self.is_leader, self.inherited = True, accepted.record if accepted else None
             self._promises.clear()
 
@@ -404,14 +441,21 @@ class Consensus:
             self.state = replace(self.state, incarnations=incarnations)
             self.retransmit()
         state = recovery.build_state(self.state)
-        if state and (
-            state.accepted is None or hash_record(state.accepted.record) in self._stored_hashes
+        record = state.accepted.record if state and state.accepted else None
+        if state and not (
+            isinstance(record, StepRecord) and hash_record(record) not in self._stored_hashes
         ):
             self.state, self._recovery = state, None
 
-    def _is_in_window(self, step: int) -> bool:
-        """The following step's messages can overtake this member's commit, so they are kept."""
-        return self.step <= step <= self.step + 1
+    def _is_in_window(self, parent_position: tuple[int, int]) -> bool:
+        """A later slot's messages can overtake this member's commit, so they are kept."""
+        return self.state.head.position <= parent_position and parent_position[0] <= self.step
 
     def _queue_message(self, recipients: Iterable[str], message: ConsensusMessage) -> None:
         self._outbox.extend((recipient, message) for recipient in recipients)
+
+
+def _get_decided_fields(value: SlotValue) -> object:
+    if isinstance(value, ControlEntry):
+        return value
+    return value.gradient_hashes, value.members, value.fingerprint

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from burstmesh.errors import MiscomputationError
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
+from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
@@ -53,6 +54,7 @@ class StepDecision:
         ledger: ApprovalLedger,
         amendments: AmendmentSelector,
         membership: Membership,
+        control: ControlLog,
     ) -> None:
         self.rejected_hash: bytes | None = None
         """The hash of a proposal for the next step that this peer has twice failed to reproduce."""
@@ -65,13 +67,14 @@ class StepDecision:
         self._ledger = ledger
         self._amendments = amendments
         self._membership = membership
+        self._control = control
         self._disputed: StepRecord | None = None
         """This peer's first result for a gradient that it has evaluated again."""
         self._restore_count = 0
         self.lost_step = 0
         """See `FaultReport.lost_step`."""
         self._lost_since: float | None = None
-        """Since when every member has waited for the next step, whose recomputation differs."""
+        """Since when every member has waited for the next step, which none holds or reproduces."""
 
     def handle_commit(self) -> None:
         self._restore_count, self._lost_since, self.lost_step = 0, None, 0
@@ -81,8 +84,16 @@ class StepDecision:
 
     def get_record(self) -> StepRecord | None:
         """Return the record of the next step that this peer has to reproduce, if it knows one."""
-        consensus = self._consensus
-        return consensus.chosen or self._catch_up.get_record() or consensus.get_needed_record()
+        return self._get_chosen_record() or self._consensus.get_needed_record()
+
+    @property
+    def is_next_step_undecided(self) -> bool:
+        """Whether no reachable member's log, nor a fork's parent, is known to have that step."""
+        return not (
+            self._log.head.step >= self._replica.step
+            or self._catch_up.log_exchange.list_holders()
+            or self._amendments.lacks_fork_step
+        )
 
     def advance_step(self, step: MeshStep) -> None:
         """Do what the present facts allow for the replica's next step. Calls are idempotent.
@@ -90,7 +101,7 @@ class StepDecision:
         The replica must have the amendments of `get_record`.
         """
         consensus, replica = self._consensus, self._replica
-        chosen = consensus.chosen or self._catch_up.get_record()
+        chosen = self._get_chosen_record()
         record = self.get_record()
         lag = self._catch_up.known_step - replica.head.step
         # With a delay, the others can commit the following step while its chunks are in transit.
@@ -100,6 +111,8 @@ class StepDecision:
 
         all_reduce = step.get_all_reduce(replica.next_step_id)
         digests = all_reduce.get_gradient_digests()
+        if digests is None:
+            self._check_unplanned_step(is_planned=bool(step.plan or consensus.ballot))
         if record and replica.find_missing(record.step, record.gradient_hashes):
             # Missing chunks are usually in transit, unless this peer lags or finished others.
             idle_s = self._runtime.get_time() - all_reduce.progress_at
@@ -143,13 +156,17 @@ class StepDecision:
                 return
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
-            if self._catch_up.log_exchange.list_holders():
+            if not (self.is_next_step_undecided and self._control.allows_new_step):
                 return
-            record = replace(computed, members=self._ledger.find_approved_members())
+            entries = self._log.get_control_entries(replica.head.step)
+            members = self._ledger.find_approved_members()
+            record = replace(computed, members=members, control_entries=entries)
+            if record.parent_id != consensus.state.head:  # The core has yet to learn of an entry.
+                return
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)
         elif record and record is consensus.inherited and _has_same_gradient(record, computed):
-            record = replace(computed, members=record.members)
+            record = _copy_agreed_fields(record, computed)
             consensus.propose(record)
         if record and _has_same_gradient(record, computed):
             self._confirm_record(record, computed, is_chosen=record is chosen)
@@ -157,16 +174,36 @@ class StepDecision:
     def check_rejections(self, peers: Mapping[str, Heartbeat]) -> None:
         """React to the rejections of this leader's proposal by `peers`, which include this one."""
         proposal = self._consensus.proposal
-        if proposal is None or not any(h.vote.rejected_hash for h in peers.values()):
+        record = proposal.record if proposal else None
+        if not (
+            isinstance(record, StepRecord) and any(h.vote.rejected_hash for h in peers.values())
+        ):
             return
-        record, record_hash = proposal.record, hash_record(proposal.record)
+        record_hash = hash_record(record)
         names = [name for name, h in peers.items() if h.vote.rejected_hash == record_hash]
         voter_count = sum(h.is_ready for name, h in peers.items() if name not in names)
         if names and voter_count < get_majority(len(self._consensus.members)):
             detail = f"{', '.join(names)} rejected its checksum of step {record.step}"
             self._replica.report_fault(detail)
         elif names and not self._is_disputed(record):
-            self._dispute_result(replace(record, members=None))
+            self._dispute_result(replace(record, members=None, control_entries=()))
+
+    def _get_chosen_record(self) -> StepRecord | None:
+        chosen = self._consensus.chosen
+        return chosen if isinstance(chosen, StepRecord) else self._catch_up.get_record()
+
+    def _check_unplanned_step(self, is_planned: bool) -> None:
+        """Raise LostStepError once no member has held or computed the next, logged step for long.
+
+        A leader may be waiting for workers. None is elected if a member that the recovery needs has
+        pinned later members.
+        """
+        is_lone = len(self._membership.pinned_members) == 1
+        if is_planned or is_lone or not self._catch_up.is_step_unavailable:
+            self._lost_since, self.lost_step = None, 0
+        elif self._poll_lost_step():
+            step = self._replica.step
+            raise LostStepError(f"step {step} is logged, but no leader computes it", step - 1)
 
     def _complete_record(self, computed: StepRecord) -> None:
         """Use `computed` as the next step's record if this peer has only that record's hash.
@@ -216,7 +253,7 @@ class StepDecision:
 
     def _confirm_record(self, record: StepRecord, computed: StepRecord, is_chosen: bool) -> None:
         """Vote for `record`, or commit it, if this peer computed the same from its gradient."""
-        is_reproduced = replace(record, members=None) == computed
+        is_reproduced = _copy_agreed_fields(record, computed) == record
         if not is_chosen:
             self._consensus.mark_stored(record, is_reproduced)
         if is_reproduced:
@@ -246,6 +283,11 @@ class StepDecision:
     def _dispute_result(self, computed: StepRecord) -> None:
         self._disputed = computed
         self._replica.repeat_evaluation()
+
+
+def _copy_agreed_fields(record: StepRecord, computed: StepRecord) -> StepRecord:
+    """Return `computed` with the fields of `record` that no computation yields."""
+    return replace(computed, members=record.members, control_entries=record.control_entries)
 
 
 def _has_same_gradient(first: StepRecord, second: StepRecord) -> bool:

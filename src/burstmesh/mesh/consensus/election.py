@@ -63,18 +63,21 @@ class Election:
         fetched_at: float,
         is_slow: bool,
         can_propose: bool,
+        has_requests: bool,
     ) -> None:
         """`peers` holds this peer and the members it reaches.
 
         `fetched_at` is when the fetch of the proposal's gradient last progressed, or the present.
         A peer that `is_slow` votes for others, but does not lead. Nor does one without
-        `can_propose`, which knows of the next step only from another member's vote.
+        `can_propose`, which knows of the next step only from another member's vote. With
+        `has_requests` for control entries, the members that have no next step are voters too.
         """
         consensus, now = self._consensus, self._runtime.get_time()
         voters = {
             name: heartbeat
             for name, heartbeat in peers.items()
-            if heartbeat.is_ready and heartbeat.committed_step < heartbeat.last_step
+            if heartbeat.is_ready
+            and (has_requests or heartbeat.committed_step < heartbeat.last_step)
         }
         majority = get_majority(len(consensus.members))
         highest_ballot = max((h.vote.promised for h in voters.values()), default=consensus.ballot)

@@ -12,7 +12,7 @@ from typing import TypeAlias
 import msgspec
 
 from burstmesh.config.members import Member
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import SlotId, SlotValue, StepRecord
 
 Incarnations: TypeAlias = dict[str, int]
 
@@ -25,7 +25,11 @@ class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
     ballot: Ballot
-    record: StepRecord
+    record: SlotValue
+
+    @property
+    def new_members(self) -> tuple[Member, ...] | None:
+        return self.record.members if isinstance(self.record, StepRecord) else None
 
 
 class VoteState(msgspec.Struct, frozen=True, array_like=True):
@@ -48,6 +52,35 @@ class VoteState(msgspec.Struct, frozen=True, array_like=True):
     chosen_change_hash: bytes = b""
     chosen_change_step: int = 0
     """Of the latest record for which this voter has sent `Chosen`. Step 0 voids the hash."""
+    control_count: int = 0
+    head_digest: int = 0
+    """With `committed_step`, these two are the fields of `head`."""
+    fence_id: int = 0
+    """The request id of this voter's fence, or 0 if it needs none. See `Recovery`."""
+
+    @property
+    def head(self) -> SlotId:
+        """The last committed slot. The slot after it is open."""
+        return SlotId(self.committed_step, self.control_count, self.head_digest)
+
+    @property
+    def is_fencing(self) -> bool:
+        return self.is_recovered and self.fence_id != 0
+
+    @property
+    def is_fenced(self) -> bool:
+        return self.is_recovered and self.fence_id == 0
+
+    def replace_head(self, head: SlotId) -> "VoteState":
+        """Return this state at `head`, without an accepted value for another slot."""
+        is_open = self.accepted and self.accepted.record.parent_id == head
+        return msgspec.structs.replace(
+            self,
+            accepted=self.accepted if is_open else None,
+            committed_step=head.step,
+            control_count=head.index,
+            head_digest=head.digest,
+        )
 
 
 class ConsensusMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -70,6 +103,12 @@ class Accepted(ConsensusMessage, frozen=True):
     ballot: Ballot
     step: int
     record_hash: bytes
+    control_count: int = 0
+    """The slot follows this many control entries after the record of `step - 1`."""
+
+    @property
+    def parent_position(self) -> tuple[int, int]:
+        return self.step - 1, self.control_count
 
 
 class Chosen(ConsensusMessage, frozen=True):
@@ -124,13 +163,13 @@ def select_usable_replies(
     return {
         name: reply
         for name, reply in replies.items()
-        if reply.committed_step <= state.committed_step
+        if reply.head.position <= state.head.position
         and reply.membership_step == state.membership_step
         and not is_superseded(state, name, reply.incarnations)
     }
 
 
-def find_highest_accepted(states: Iterable[VoteState], committed_step: int) -> Proposal | None:
-    """Return the proposal of the highest ballot for the step after `committed_step`."""
-    proposals = [s.accepted for s in states if s.accepted and s.committed_step == committed_step]
+def find_highest_accepted(states: Iterable[VoteState], head: SlotId) -> Proposal | None:
+    """Return the proposal of the highest ballot for the slot after `head`."""
+    proposals = [s.accepted for s in states if s.accepted and s.head == head]
     return max(proposals, key=lambda proposal: proposal.ballot, default=None)

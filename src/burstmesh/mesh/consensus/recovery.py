@@ -3,6 +3,16 @@
 Round 1 finds the highest incarnation of this voter that others know. Round 2 announces the next
 one, which supersedes its votes in flight, and collects the others' states. Each round needs the
 replies of a set that intersects every majority.
+
+A *cold start* has too few recovered members for that, and relies on more members in any state. It
+cannot tell a reboot of all from a restore of all, after which backups of an abandoned history
+exist. So a voter that has not recovered from fenced members is *fencing*: it commits a `Fence`, a
+control entry that no other history has. It is *fenced* once a cold start's count of members has
+logged that entry, or once enough fenced members have prefixes of its log.
+
+A new step needs a fenced leader and majority. The members that have not left the common prefix by
+then, plus the tolerated bad disks, are no majority. Replies from another history do not count, so
+the abandoned history can neither become fenced nor outvote this one.
 """
 
 from typing import Self
@@ -18,6 +28,17 @@ def get_recovery_counts(member_count: int) -> tuple[int, int]:
     """Return how many recovered others, or else how many others in any state, must reply."""
     intersecting_count = member_count - paxos.get_majority(member_count) + 1
     return intersecting_count, min(member_count - 1, intersecting_count + 2)
+
+
+def has_recovery_quorum(
+    member_count: int, absent_count: int, recovered_count: int, any_count: int
+) -> bool:
+    """Return whether either count of other members suffices. Absent ones add to both."""
+    min_recovered_count, min_any_count = get_recovery_counts(member_count)
+    return (
+        recovered_count + absent_count >= min_recovered_count
+        or any_count + absent_count >= min_any_count
+    )
 
 
 class Recovery(msgspec.Struct, frozen=True):
@@ -46,7 +67,7 @@ class Recovery(msgspec.Struct, frozen=True):
         if (
             earlier
             and earlier.is_recovered
-            and reply.state.committed_step > max(state.committed_step, earlier.committed_step)
+            and reply.state.head.position > max(state.head.position, earlier.head.position)
             and reply.state.membership_step == earlier.membership_step
             and not paxos.is_superseded(state, sender, earlier.incarnations)
         ):
@@ -71,19 +92,21 @@ class Recovery(msgspec.Struct, frozen=True):
         if not (self.incarnation and self._has_quorum(state)):
             return None
         states = [state, *paxos.select_usable_replies(state, self.replies).values()]
-        accepted = paxos.find_highest_accepted(states, state.committed_step)
+        accepted = paxos.find_highest_accepted(states, state.head)
+        fenced_count = sum(reply.is_fenced for reply in states[1:])
+        is_fenced = has_recovery_quorum(self.member_count, self.absent_count, fenced_count, 0)
         return replace(
             state,
             promised=max(other.promised for other in states),
             accepted=accepted,
             is_recovered=True,
-            is_provisional=bool(accepted and accepted.record.members),
+            is_provisional=bool(accepted and accepted.new_members),
+            fence_id=0 if is_fenced else self.nonce,
         )
 
     def _has_quorum(self, state: VoteState) -> bool:
         replies = paxos.select_usable_replies(state, self.replies).values()
-        recovered_count, any_count = get_recovery_counts(self.member_count)
-        return (
-            sum(reply.is_recovered for reply in replies) + self.absent_count >= recovered_count
-            or len(replies) + self.absent_count >= any_count
+        recovered_count = sum(reply.is_recovered for reply in replies)
+        return has_recovery_quorum(
+            self.member_count, self.absent_count, recovered_count, len(replies)
         )

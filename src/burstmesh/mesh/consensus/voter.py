@@ -10,8 +10,9 @@ from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import Accepted, ConsensusMessage, VoteState
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.runtime import Runtime
-from burstmesh.storage.gradients import GradientFiles
+from burstmesh.storage.store import Store
 from burstmesh.storage.votes import VoteFile
+from burstmesh.training.record import StepRecord
 
 Outbox = list[tuple[str, ConsensusMessage]]
 
@@ -22,16 +23,19 @@ def decode_vote_state(vote_file: VoteFile) -> VoteState:
 
 
 def load_consensus(
-    name: str, vote_file: VoteFile, gradients: GradientFiles, committed_step: int, nonce: int
+    name: str, vote_file: VoteFile, store: Store, committed_step: int, nonce: int
 ) -> Consensus:
     """Return the core with the stored vote state, trusted only if it is provably current."""
     state, is_trusted = decode_vote_state(vote_file), vote_file.is_current
     # The gradient of a step up to `committed_step` may have been pruned behind a snapshot.
-    if state.accepted and state.accepted.record.step > committed_step:
-        record = state.accepted.record
-        if gradients.read_gradient(record.step, record.gradient_hashes) is None:
-            state, is_trusted = replace(state, accepted=None), False
-    return Consensus(name, state, is_trusted, nonce)
+    record = state.accepted.record if state.accepted else None
+    if (
+        isinstance(record, StepRecord)
+        and record.step > committed_step
+        and store.gradients.read_gradient(record.step, record.gradient_hashes) is None
+    ):
+        state, is_trusted = replace(state, accepted=None), False
+    return Consensus(name, state, is_trusted, nonce, store.log.is_contradicted)
 
 
 class VoteWriter:
@@ -82,7 +86,8 @@ class VoteWriter:
 
     def _finish_write(self, state: VoteState, outbox: Outbox) -> None:
         self.is_writing, self._saved_state = False, state
-        if vote := next((m for _, m in outbox if isinstance(m, Accepted)), None):
+        vote = next((m for _, m in outbox if isinstance(m, Accepted)), None)
+        if vote and state.accepted and isinstance(state.accepted.record, StepRecord):
             self._runtime.record_event("vote_synced", vote.step)
         self._send_all(outbox)
         self.flush()

@@ -12,7 +12,7 @@ from burstmesh.mesh.messages import FetchReply, ItemKey
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.fetcher import Fetcher
-from burstmesh.mesh.replication.log_exchange import COMPARISON_TAG, COPY_TAG, LogExchange
+from burstmesh.mesh.replication.log_exchange import COPY_TAG, LogExchange
 from burstmesh.mesh.replication.repair import (
     REPAIR_TAG,
     CheckpointRepair,
@@ -102,8 +102,7 @@ class CatchUp:
         self.fetcher.expire_requests()
         self._log_repair.handle_tick()
         self._checkpoint_repair.handle_tick()
-        if not self.download:
-            self.log_exchange.handle_tick()
+        self.log_exchange.handle_tick(is_downloading=self.download is not None)
 
     def add_record(self, record: StepRecord) -> None:
         """Use `record`, whose hash is known to be committed, as if it had been fetched."""
@@ -182,9 +181,8 @@ class CatchUp:
             repair = self._log_repair if key.kind == "records" else self._checkpoint_repair
             repair.handle_reply(server, reply, payload)
             return
-        if key.digest in (COPY_TAG, COMPARISON_TAG):
-            if not download:
-                self.log_exchange.handle_reply(server, reply, payload)
+        if key.digest == COPY_TAG:
+            self.log_exchange.handle_reply(server, reply, payload)
             return
         records = decode_records(payload) if reply.is_found and key.kind == "records" else []
         is_omitted = bool(records) and records[0].step != key.step

@@ -3,6 +3,8 @@
 After a whole mesh is restored from live backups, its logs can end at different steps. Only
 committed records are logged, so each member copies the longest log that continues its own, and no
 leader decides those steps again. The mesh then recomputes them against their records, or exits.
+
+A member that lags also copies the records before a fence, which then need not wait for its state.
 """
 
 import logging
@@ -17,7 +19,7 @@ from burstmesh.runtime import Buffer, Runtime
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import StoredData
 
-COPY_TAG, COMPARISON_TAG = b"copy", b"comparison"
+COPY_TAG = b"copy"
 """The `digest` of these requests, which separates their replies from those of a catch-up."""
 
 logger = logging.getLogger(__name__)
@@ -58,48 +60,53 @@ class LogExchange:
             if heartbeat.fetch.logged_step >= step and self._unusable_steps.get(name) != step
         ]
 
-    def handle_tick(self) -> None:
+    def handle_tick(self, is_downloading: bool) -> None:
         if not self._requester.is_due or self._is_writing:
             return
-        step, log_step = self._replica.step, self._log.head.step
-        if servers := self._list_state_holders():
-            # This peer's own record names the gradient, which another history does not have.
-            if self.logged_step:
-                self._requester.request_item(ItemKey("records", step, COMPARISON_TAG), servers[0])
-        elif log_step < self._until_step:
-            for name in self.list_holders():
-                self._requester.request_item(ItemKey("records", log_step + 1, COPY_TAG), name)
+        step, servers = self._log.head.step + 1, self._list_fencing_holders()
+        if not (servers or is_downloading or self._list_state_holders() or step > self._until_step):
+            servers = self.list_holders()
+        for name in servers:
+            self._requester.request_item(ItemKey("records", step, COPY_TAG), name)
 
     def handle_link_close(self, name: str) -> None:
         self._unusable_steps.pop(name, None)
 
     def handle_reply(self, server: str, reply: FetchReply, payload: Buffer) -> None:
-        """Raise InputError if the server has committed another record than this peer's log."""
         records, step = decode_records(payload) if reply.is_found else [], reply.key.step
-        if reply.key.digest == COMPARISON_TAG:
-            self._log.check_records(records[:1])
-            return
         self._requester.record_progress()
-        if step != self._log.head.step + 1 or self._is_writing or self._list_state_holders():
+        is_for_fence = server in self._list_fencing_holders()
+        is_needed = is_for_fence or not self._list_state_holders()
+        if step != self._log.head.step + 1 or self._is_writing or not is_needed:
             return
         if not (records and self._log.head.is_parent_of(records[0])):
             self._unusable_steps[server] = step
             self._on_progress()
             return
-        pairs = enumerate(records[: self._until_step - step + 1], step)
+        pairs = enumerate(records if is_for_fence else records[: self._until_step - step + 1], step)
         records = [record for _, record in takewhile(lambda p: p[0] == p[1].step, pairs)]
+
+        if not records:
+            return
 
         def finish_write() -> None:
             self._is_writing = False
             self._on_progress()
 
-        logger.warning(
-            "copying the records of steps %d to %d from the log of %s, since no reachable member "
-            "holds their state",
+        logger.info(
+            "copying the records of steps %d to %d from the log of %s, ahead of their state",
             *(step, records[-1].step, server),
         )
         self._is_writing = True
         self._replica.append_records(records, StoredData.NOTHING, finish_write)
+
+    def _list_fencing_holders(self) -> list[str]:
+        """Return the members that may wait for this peer to log an entry after a later step."""
+        return [
+            name
+            for name, h in self._neighbors.reachable.items()
+            if h.log.is_fencing and h.log.head.index and h.log.head.step > self._log.head.step
+        ]
 
     def _list_state_holders(self) -> list[str]:
         """Return the reachable members from which an ordinary catch-up obtains the next step."""

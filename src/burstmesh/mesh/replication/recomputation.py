@@ -72,8 +72,9 @@ def rebuild_record(
     fingerprints = {extend_fingerprint(computed.run_fingerprint, a) for a in amendment_lists}
     removals = combinations(membership.members, len(membership.members) - 1)
     known_members = {None, logged.members if logged else None, membership.pinned_members}
+    entries = log.get_control_entries(computed.step - 1)
     records = (
-        replace(computed, fingerprint=fingerprint, members=members)
+        replace(computed, fingerprint=fingerprint, members=members, control_entries=entries)
         for fingerprint, members in product(
             fingerprints, {*known_members, *member_lists, *removals}
         )

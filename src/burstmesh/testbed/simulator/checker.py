@@ -6,12 +6,14 @@ them. It trusts nothing that a peer says about itself.
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
 from burstmesh.runtime import Buffer
 from burstmesh.storage.defects import find_file_defects
@@ -33,7 +35,7 @@ from burstmesh.testbed.simulator.version_checker import VersionHistory
 from burstmesh.testbed.simulator.vote_checker import VoteChecker, read_vote_state
 from burstmesh.training.codec import unpack
 from burstmesh.training.fixed_point import get_finish_shift
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import ControlEntry, StepRecord
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 
@@ -42,6 +44,8 @@ class Checker:
     def __init__(self, scenario: Scenario, founders: Members) -> None:
         self.peers: dict[str, SimulatedPeer] = {}
         self.records: list[StepRecord] = []
+        self.control_entries: list[ControlEntry] = []
+        """Those that any peer has logged after the last of `records`."""
         self.members = founders
         """The members that decide the next step."""
         self.membership_step = 0
@@ -80,7 +84,7 @@ class Checker:
         self.membership_step, self.members = self.find_members(state.step)
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
         self._reported_steps, self._corrupt_states, self._least_incarnations = {}, {}, {}
-        self._idle_fault_steps = {}
+        self._idle_fault_steps, self.control_entries = {}, []
         self.approvals = ApprovalChecker(self.peers, state.step)
 
     def record_disk_damage(self, peer: SimulatedPeer) -> None:
@@ -118,7 +122,7 @@ class Checker:
             if is_ready and peer.committed_step >= step:
                 vote_state = read_vote_state(peer)
                 if (
-                    vote_state.is_recovered
+                    vote_state.is_fenced
                     and vote_state.incarnations[name] >= self._least_incarnations.get(name, 0)
                     and peer.node
                     and vote_state.incarnations == (peer.node.consensus.state.incarnations)
@@ -168,6 +172,29 @@ class Checker:
     def check_sent_message(self, peer: SimulatedPeer, message: Any) -> None:
         self.votes.check_message(peer, message, self.members, len(self.records) + 1)
         self._check_completion(peer)
+        if isinstance(message, Heartbeat) and peer.node and message.log.head.index:
+            self._check_control_entries(
+                peer, peer.node.context.store.log.get_control_entries(message.log.head.step)
+            )
+
+    def _check_control_entries(self, peer: SimulatedPeer, entries: Sequence[ControlEntry]) -> None:
+        """P1: a slot has one value. P4: a majority has voted for it. No request is logged twice."""
+        for entry in entries:
+            known: Sequence[ControlEntry] = self.control_entries
+            if entry.step > len(self.records):
+                return  # Its step's commit is being applied.
+            if entry.step < len(self.records):
+                known = self.records[entry.step].control_entries
+            elif entry.index > len(known):
+                self.votes.check_quorum(peer, entry, self.members)
+                earlier = (*(e for record in self.records for e in record.control_entries), *known)
+                if any(
+                    (e.member, e.request_id) == (entry.member, entry.request_id) for e in earlier
+                ):
+                    raise ViolationError("P1", f"{peer.name} has logged a request twice: {entry}")
+                self.control_entries.append(entry)
+            if entry not in known:
+                raise ViolationError("P1", f"{peer.name} has another entry after step {entry.step}")
 
     def _check_completion(self, peer: SimulatedPeer) -> None:
         """P3: no process calls the run finished before a step that was committed at its start."""
@@ -197,6 +224,10 @@ class Checker:
 
     def _check_record(self, peer: SimulatedPeer, record: StepRecord) -> None:
         if record.step > len(self.records):
+            self._check_control_entries(peer, record.control_entries)
+            if list(record.control_entries) != self.control_entries:
+                raise ViolationError("P3", f"step {record.step} omits a committed control entry")
+            self.control_entries = []
             self.votes.check_quorum(peer, record, self.members)
             self._check_amendments(record)
             self._check_gradient(record, self._find_gradient(record))

@@ -1,7 +1,7 @@
-"""An exhaustive check that the real Consensus never lets two records be chosen for one step.
+"""An exhaustive check that the real Consensus never lets two values be chosen for one slot.
 
 A message stays deliverable for ever once it is sent, which covers loss, duplication, reordering,
-and votes in flight across their sender's restart. A record counts as chosen as soon as any subset
+and votes in flight across their sender's restart. A value counts as chosen as soon as any subset
 of the votes would convince a learner that has seen nothing else.
 
 These reductions keep the search small:
@@ -30,7 +30,7 @@ from burstmesh.mesh.consensus.paxos import (
     RecoverReply,
     VoteState,
 )
-from burstmesh.training.record import StepRecord
+from burstmesh.training.record import ControlEntry, SlotId, SlotValue, StepRecord, hash_record
 from burstmesh.training.shards import ShardSet as BitSet
 
 MEMBER_NAMES = tuple("abcdefg")
@@ -41,6 +41,9 @@ Fault: TypeAlias = Literal["restart", "reboot", "rollback", "wipe", "move", "ret
 A move copies the disk to another machine. A return is to the disk and digest that a move has left.
 """
 
+_Action: TypeAlias = str | SlotId
+"""A campaign, a fault, or the chosen slot that a member logs."""
+
 _Labels: TypeAlias = tuple[int | str, ...]
 """Indices of delivered messages, and descriptions of other actions."""
 
@@ -48,11 +51,14 @@ _Labels: TypeAlias = tuple[int | str, ...]
 class Bounds(NamedTuple):
     member_count: int = 3
     step_count: int = 1
+    """The number of slots, each of which is a step or a control entry."""
     campaigns: int = 2
     commits: int = 0
-    """How often a member may log a chosen record, and forget its vote on that step."""
+    """How often a member may log a chosen value, and forget its vote on that slot."""
     faults: tuple[tuple[str, Fault], ...] = ()
     """Restarts, in any order, of the members "a", "b", ... Keep bad disks within the tolerance."""
+    control_proposers: str = ""
+    """The members that propose control entries instead of records."""
 
 
 @dataclass(frozen=True)
@@ -60,7 +66,7 @@ class CheckResult:
     state_count: int
     counterexample: list[str] | None
     chosen_count: int
-    """The number of distinct records that were chosen in some state."""
+    """The number of distinct values that were chosen in some state."""
 
 
 class _Machine(NamedTuple):
@@ -68,7 +74,7 @@ class _Machine(NamedTuple):
 
     disk: VoteState
     has_vote_digest: bool
-    committed_step: int
+    head: SlotId
     has_bad_disk: bool
 
 
@@ -81,7 +87,7 @@ class _Member:
     process_index: int
     has_bad_disk: bool
     previous_machine: _Machine | None
-    transitions: dict[int | str, tuple["_Member", int]] = field(default_factory=dict)
+    transitions: dict[int | _Action, tuple["_Member", int]] = field(default_factory=dict)
     """For each message index or action, the next state and the mask of the messages sent."""
     known_mask: int = 0
     changing_mask: int = 0
@@ -113,11 +119,11 @@ class ModelChecker:
         self._learner_mask = 0
         self._moves: dict[object, dict[tuple[_Member, int, Bounds], _Labels]] = {}
         self._remainders: dict[int, int] = {}
-        self._chosen: dict[int, frozenset[StepRecord]] = {}
+        self._chosen: dict[int, frozenset[SlotValue]] = {}
 
     def run(self) -> CheckResult:
         names, disk = self._names, self._initial_disk
-        machine = _Machine(disk, True, 0, False)
+        machine = _Machine(disk, True, SlotId(), False)
         members = tuple(self._start_member(name, machine, 0, None)[0] for name in names)
         mask = sum(1 << self._index_incarnations(name, disk.incarnations) for name in names)
         queue = deque([_State(members, self._bounds, mask, (), None)])
@@ -128,13 +134,14 @@ class ModelChecker:
             if state.sent_mask not in visited[state.members, state.bounds]:
                 continue
             state_count += 1
-            chosen_steps = [record.step for record in self._find_chosen(state.sent_mask)]
-            if len(set(chosen_steps)) < len(chosen_steps):
+            chosen = self._find_chosen(state.sent_mask)
+            next_heads = {value.parent_id: _get_slot_id(value) for value in chosen}
+            if len(next_heads) < len(chosen):
                 counterexample = self._describe_path(state)
             for index, member in enumerate(state.members):
                 inbox_mask = state.sent_mask & self._inbox_masks[names[index]]
                 for (target, new_mask, bounds), labels in self._list_moves(
-                    member, inbox_mask, state.bounds, member.consensus.step in chosen_steps
+                    member, inbox_mask, state.bounds, next_heads.get(member.consensus.state.head)
                 ).items():
                     members = (*state.members[:index], target, *state.members[index + 1 :])
                     mask = self._saturate_replies(members, state.sent_mask | new_mask)
@@ -145,10 +152,10 @@ class ModelChecker:
         return CheckResult(state_count, counterexample, len(set().union(*self._chosen.values())))
 
     def _list_moves(
-        self, member: _Member, inbox_mask: int, bounds: Bounds, can_commit: bool
+        self, member: _Member, inbox_mask: int, bounds: Bounds, next_head: SlotId | None
     ) -> dict[tuple[_Member, int, Bounds], _Labels]:
         """Return the sequences of silent transitions that end in one that is not silent."""
-        key = (member, inbox_mask, bounds, can_commit)
+        key = (member, inbox_mask, bounds, next_head)
         if key in self._moves:
             return self._moves[key]
         moves = self._moves[key] = {}
@@ -164,21 +171,23 @@ class ModelChecker:
                 elif target not in paths:
                     paths[target] = (*paths[source], index)
                     sources.append(target)
-            for action, remaining in self._list_actions(source, bounds, can_commit).items():
+            for action, remaining in self._list_actions(source, bounds, next_head).items():
                 if action not in source.transitions:
                     source.transitions[action] = self._perform_action(source, action)
                 label = f"{source.consensus.name}: {action}"
                 moves.setdefault((*source.transitions[action], remaining), (*paths[source], label))
         return moves
 
-    def _list_actions(self, member: _Member, bounds: Bounds, can_commit: bool) -> dict[str, Bounds]:
-        consensus, actions = member.consensus, {}
+    def _list_actions(
+        self, member: _Member, bounds: Bounds, next_head: SlotId | None
+    ) -> dict[_Action, Bounds]:
+        consensus, actions = member.consensus, dict[_Action, Bounds]()
         index = self._names.index(consensus.name)
         is_candidate = consensus.state.is_recovered and index < self._bounds.campaigns
-        if bounds.campaigns and is_candidate and consensus.step <= bounds.step_count:
+        if bounds.campaigns and is_candidate and self._is_open(consensus):
             actions["campaign"] = bounds._replace(campaigns=bounds.campaigns - 1)
-        if bounds.commits and can_commit:
-            actions["commit"] = bounds._replace(commits=bounds.commits - 1)
+        if bounds.commits and next_head:
+            actions[next_head] = bounds._replace(commits=bounds.commits - 1)
         for position, (name, fault) in enumerate(bounds.faults):
             if name == consensus.name and (fault != "return" or member.previous_machine):
                 faults = bounds.faults[:position] + bounds.faults[position + 1 :]
@@ -229,19 +238,22 @@ class ModelChecker:
             ):
                 member.spent_mask |= 1 << index
 
-    def _perform_action(self, member: _Member, action: str) -> tuple[_Member, int]:
-        name, step = member.consensus.name, member.consensus.step
-        if action == "commit":
-            return self._change_member(member, lambda c: c.advance(step, self._names, 0, True))
+    def _is_open(self, consensus: Consensus) -> bool:
+        return sum(consensus.state.head.position) < self._bounds.step_count
+
+    def _perform_action(self, member: _Member, action: _Action) -> tuple[_Member, int]:
+        name, head = member.consensus.name, member.consensus.state.head
+        if isinstance(action, SlotId):
+            return self._change_member(member, lambda c: c.advance(action, self._names, 0, True))
         if action == "campaign":
             return self._change_member(member, lambda c: c.campaign(c.state.promised))
-        machine = _Machine(member.disk, not member.has_bad_disk, step - 1, member.has_bad_disk)
+        machine = _Machine(member.disk, not member.has_bad_disk, head, member.has_bad_disk)
         previous_machine = machine if action in ("move", "return") else member.previous_machine
         if action in ("reboot", "move"):
             machine = machine._replace(has_vote_digest=False)
         elif action in ("rollback", "wipe"):
             disk = VoteState() if action == "wipe" else self._initial_disk
-            machine = _Machine(disk, False, 0, True)
+            machine = _Machine(disk, False, SlotId(), True)
         elif action == "return" and member.previous_machine:
             machine = member.previous_machine
         return self._start_member(name, machine, member.process_index + 1, previous_machine)
@@ -249,23 +261,18 @@ class ModelChecker:
     def _start_member(
         self, name: str, machine: _Machine, process_index: int, previous_machine: _Machine | None
     ) -> tuple[_Member, int]:
-        disk, has_vote_digest, committed_step, has_bad_disk = machine
+        disk, has_vote_digest, head, has_bad_disk = machine
         consensus = Consensus(name, disk, has_vote_digest, nonce=100 * process_index)
         member = _Member(consensus, disk, process_index, has_bad_disk, previous_machine)
-        return self._change_member(
-            member, lambda c: c.advance(committed_step, self._names, 0, True)
-        )
+        return self._change_member(member, lambda c: c.advance(head, self._names, 0, True))
 
     def _change_member(self, member: _Member, change: Callable[..., None]) -> tuple[_Member, int]:
         """Apply `change`, then act as the core's caller does: propose, hold, save and send."""
         consensus = copy.copy(member.consensus)
         vars(consensus).update({key: _copy_containers(v) for key, v in vars(consensus).items()})
         change(consensus)
-        is_open = consensus.step <= self._bounds.step_count
-        if consensus.is_leader and not consensus.proposal and is_open:
-            label = f"{consensus.ballot} in process {member.process_index}".encode()
-            new_record = StepRecord(consensus.step, b"", b"", 0, (label,), 0, None, 0, 0, b"")
-            consensus.propose(consensus.inherited or new_record)
+        if consensus.is_leader and not consensus.proposal and self._is_open(consensus):
+            consensus.propose(consensus.inherited or self._create_value(consensus, member))
         if record := consensus.get_needed_record():
             consensus.mark_stored(record, is_reproduced=True)
         saved_state, outbox = consensus.take_output()
@@ -277,10 +284,19 @@ class ModelChecker:
         has_bad_disk = member.has_bad_disk and not consensus.state.is_recovered
         disk = saved_state or member.disk
         fields = (disk, member.process_index, has_bad_disk, member.previous_machine)
-        key = _encode((_sort_containers(vars(consensus)), fields))
+        key = _encode((_sort_containers(vars(consensus) | {"is_contradicted": None}), fields))
         return self._members.setdefault(
             key, _Member(consensus, *fields, standing_mask=standing_mask)
         ), sent_mask | standing_mask
+
+    def _create_value(self, consensus: Consensus, member: _Member) -> SlotValue:
+        """No record follows a control entry here, since it would have to include that entry."""
+        label = f"{consensus.ballot} in process {member.process_index}".encode()
+        head = consensus.state.head
+        if consensus.name in self._bounds.control_proposers or head.index:
+            return ControlEntry(head.step, head.index + 1, head.digest, 0, consensus.name, label)
+        parent_hash = head.digest.to_bytes(8)
+        return StepRecord(consensus.step, parent_hash, b"", 0, (label,), 0, None, 0, 0, b"")
 
     def _index_message(self, sender: str, recipient: str, message: ConsensusMessage) -> int:
         if isinstance(message, Accepted):
@@ -300,7 +316,7 @@ class ModelChecker:
     def _index_incarnations(self, recipient: str, incarnations: dict[str, int]) -> int:
         return self._index_message(recipient, recipient, ConsensusMessage(incarnations))
 
-    def _find_chosen(self, sent_mask: int) -> frozenset[StepRecord]:
+    def _find_chosen(self, sent_mask: int) -> frozenset[SlotValue]:
         mask = sent_mask & self._learner_mask
         if mask not in self._chosen:
             messages = [self._messages[index] for index in BitSet(mask)]
@@ -308,14 +324,13 @@ class ModelChecker:
             votes = [(sender, m) for sender, _, m in messages if isinstance(m, Accepted)]
             chosen = set()
             for proposal in proposals:
-                step = proposal.record.step
-                matching = [
-                    (s, m) for s, m in votes if (m.ballot, m.step) == (proposal.ballot, step)
-                ]
+                head = proposal.record.parent_id
+                key = proposal.ballot, head.position
+                matching = [(s, m) for s, m in votes if (m.ballot, m.parent_position) == key]
                 for size in range(1, len(self._names) + 1):
                     for subset in combinations(matching, size):
                         learner = Consensus("learner", VoteState(), False, 0)
-                        learner.advance(step - 1, self._names, 0, False)
+                        learner.advance(head, self._names, 0, False)
                         for sender, vote in subset:
                             learner.handle_message(sender, vote)
                         learner.handle_message(self._names[0], Accept({}, proposal))
@@ -334,6 +349,12 @@ class ModelChecker:
             else "{1} receives from {0}: {2}".format(*self._messages[label])
             for label in labels
         ]
+
+
+def _get_slot_id(value: SlotValue) -> SlotId:
+    if isinstance(value, ControlEntry):
+        return value.slot_id
+    return SlotId.from_hash(value.step, 0, hash_record(value))
 
 
 def _copy_containers(value: Any) -> Any:
