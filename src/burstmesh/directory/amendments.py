@@ -45,10 +45,9 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
-from burstmesh.mesh.consensus.voter import decode_vote_state
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, find_lost_log_end, merge_lone_vote, open_log_view
-from burstmesh.storage.votes import VoteFile
+from burstmesh.storage.votes import read_stored_vote_state
 
 logger = logging.getLogger(__name__)
 
@@ -68,10 +67,10 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
     view = open_log_view(path)
     log = RecordLog(view, found[1].fingerprint, found[1].founding_step)
     merge_lone_vote(view, log)
-    accepted = decode_vote_state(VoteFile(view, None)).accepted if counts_vote else None
+    accepted = read_stored_vote_state(view).accepted_record if counts_vote else None
     step = log.last_reported_step
-    if accepted and accepted.record.step > step:
-        return CommittedAmendments(accepted.record.step, accepted.record.amendments)
+    if accepted and accepted.step > step:
+        return CommittedAmendments(accepted.step, accepted.amendments)
     if counts_vote and step > log.head.step:
         return CommittedAmendments(step, read_reported_amendments(log))
     return CommittedAmendments(log.head.step, log.read_amendments())

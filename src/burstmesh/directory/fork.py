@@ -531,7 +531,8 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     history = read_amendment_history(stored.path)
     ending_list = read_ending_list(stored.path, history)
     step, amendments = history.step, history.amendments if ending_list is None else ending_list
-    vote = votes.accepted[1] if votes.accepted and votes.accepted[1].step > step else None
+    accepted = votes.accepted_record
+    vote = accepted if accepted and accepted.step > step else None
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
     is_lone = not has_other_members(log, member_count)
     # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.

@@ -13,7 +13,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     if node.is_finished and node.faults.loss_halt.verdict:
         return f"a majority's amendment: {node.faults.loss_halt.verdict}"
     is_paused = replica.head.step < replica.run.last_step
-    if node.is_finished and (is_paused or node.completion.is_confirmed):
+    is_fencing = consensus.state.is_fencing
+    if node.is_finished and not is_fencing and (is_paused or node.completion.is_confirmed):
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"{'disk space' if node.disk.is_full else 'the disk'}: {node.disk.error}"
@@ -42,7 +43,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "membership: this fork refuses this peer's key, which its parent has dropped"
     if node.is_finished and node.amendments.is_extension_approved:
         return "the peers of the labs that have approved an extension"
-    if node.is_finished and not consensus.is_recovering:
+    if node.is_finished and not (consensus.is_recovering or is_fencing):
         return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):
         return majority_wait
@@ -53,6 +54,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     if node.amendments.lacks_fork_step:
         fork_step = node.amendments.history.fork_step
         return f"a member that holds step {fork_step}, where this fork begins"
+    if is_fencing:
+        return _describe_fence(node)
     if node.amendments.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
     if kinds := node.doubts.cross_check.list_disputed_kinds():
@@ -94,6 +97,14 @@ def _describe_recovery(node: MeshNode) -> str:
     absent_names = consensus.absent_names
     missing = ", ".join(n for n in consensus.list_missing_replies() if n not in absent_names)
     return f"recovering: needs replies from {needed}, missing {missing}"
+
+
+def _describe_fence(node: MeshNode) -> str:
+    consensus = node.consensus
+    count = get_recovery_counts(len(consensus.members))[1] - len(consensus.absent_names)
+    present_names = {consensus.name, *consensus.absent_names, *node.control.list_fence_holders()}
+    missing = ", ".join(name for name in consensus.members if name not in present_names)
+    return f"recovering: needs {count} others to log the fence of a cold start, missing {missing}"
 
 
 def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:

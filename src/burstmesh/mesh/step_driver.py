@@ -111,6 +111,7 @@ class StepDriver:
             ledger,
             amendments,
             membership,
+            context.control,
         )
         self._recomputation = Recomputation(log, replica, membership, neighbors)
 

@@ -53,7 +53,7 @@ from burstmesh.peer.state_cache import StateCache
 from burstmesh.peer.vote_digest import (
     MemberDigests,
 )
-from burstmesh.storage.identity import claim_directory, read_founders_id
+from burstmesh.storage.identity import read_founders_id
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.storage.votes import VoteFile
@@ -146,9 +146,8 @@ class OpenedPeer:
             save_all_approvals(self.directory, self.own_member, approvals)
         self.digests.copy_ledger()
 
-    def raise_format_version(self) -> None:
-        """Earlier formats' releases cannot resume afterwards. The ledger must have been saved."""
-        claim_directory(self.stored.directory, self.stored.identity)
+    def remove_legacy_files(self) -> None:
+        """The ledger must have been saved."""
         with convert_write_errors(self.directory):
             remove_legacy_files(self.directory)
 
