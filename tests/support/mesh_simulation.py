@@ -26,3 +26,7 @@ def start_simulation(peer_count, step_count=20, worker_counts=None, **scenario_f
     peers = list(simulation.peers.values())
     simulation.require_step("at the start", 1, lambda: peers)
     return simulation, peers
+
+
+def is_fenced(peer):
+    return peer.node is not None and peer.node.consensus.state.is_fenced

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
 from burstmesh.data.added_manifests import AddedManifests
+from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.consensus.voter import VoteWriter
@@ -72,6 +73,7 @@ class MeshContext:
     replica: Replica
     catch_up: CatchUp
     consensus: Consensus
+    control: ControlLog
     vote_writer: VoteWriter
     schedule_update: Callable[[], None]
     """Runs the election and the planner in the next event, and announces a changed role."""

@@ -15,6 +15,7 @@ from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.partial import StepId
+from burstmesh.training.record import ControlEntry, SlotId
 from burstmesh.training.shards import ChunkSet
 
 ShardRange: TypeAlias = tuple[Index, Index]
@@ -320,7 +321,7 @@ class FaultReport(_Report, frozen=True):
     fault_count: int = 0
     """How often this process has found that its machine miscomputed or corrupted memory."""
     lost_step: int = 0
-    """The next step, if the peer has logged it, and its recomputation differs."""
+    """The next step, if the peer has logged it, and no member holds or reproduces it."""
 
 
 class FetchReport(_Report, frozen=True):
@@ -334,8 +335,14 @@ class FetchReport(_Report, frozen=True):
     """The distinct items that this process has fetched since its last commit."""
     logged_step: int = 0
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
-    head_hash: bytes = b""
-    """A prefix of the record hash of the heartbeat's `committed_step`."""
+
+
+class LogReport(_Report, frozen=True):
+    head: SlotId = SlotId()
+    """See `ControlLog.head`."""
+    is_fencing: bool = False
+    contradicted_names: tuple[str, ...] = ()
+    """See `HeadComparison`."""
 
 
 class ApprovalReport(_Report, frozen=True):
@@ -366,6 +373,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     faults: FaultReport = FaultReport()
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
+    log: LogReport = LogReport()
     approvals: ApprovalReport = ApprovalReport()
 
     @property
@@ -434,6 +442,24 @@ class FetchReply(Message, frozen=True):
     is_found: bool
 
 
+class Submit(Message, frozen=True):
+    """Asks the leader for a `ControlEntry` with these fields."""
+
+    request_id: int
+    member: str
+    command: bytes
+
+
+class FetchEntries(Message, frozen=True):
+    """Asks for the committed control entries that follow `head`."""
+
+    head: SlotId
+
+
+class ControlEntries(Message, frozen=True):
+    entries: tuple[ControlEntry, ...]
+
+
 MeshMessage: TypeAlias = (
     Heartbeat
     | Padding
@@ -444,6 +470,9 @@ MeshMessage: TypeAlias = (
     | FinishedChunk
     | Fetch
     | FetchReply
+    | Submit
+    | FetchEntries
+    | ControlEntries
     | paxos.Prepare
     | paxos.Promise
     | paxos.Accept

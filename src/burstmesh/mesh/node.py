@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
+from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.membership import Membership
-from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
+from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, Recover, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
 from burstmesh.mesh.doubts import DoubtTracker
@@ -23,7 +24,9 @@ from burstmesh.mesh.member_tracker import MemberTracker
 from burstmesh.mesh.messages import (
     ApprovalReport,
     Approvals,
+    ControlEntries,
     Fetch,
+    FetchEntries,
     FetchReply,
     FinishedChunk,
     Heartbeat,
@@ -32,6 +35,7 @@ from burstmesh.mesh.messages import (
     PoolReport,
     PoolSum,
     StepReport,
+    Submit,
     UpgradeReport,
     VoteReport,
 )
@@ -98,7 +102,10 @@ class MeshNode:
             self,
         )
         self.consensus = consensus = load_consensus(
-            name, vote_file, store.gradients, restored.head.step, settings.nonce
+            name, vote_file, store, restored.head.step, settings.nonce
+        )
+        self.control = ControlLog(
+            runtime, store.log, consensus, neighbors, disk, self._handle_control_change
         )
         self.catch_up: CatchUp = CatchUp(
             runtime,
@@ -122,6 +129,7 @@ class MeshNode:
             replica=replica,
             catch_up=self.catch_up,
             consensus=consensus,
+            control=self.control,
             vote_writer=VoteWriter(runtime, consensus, vote_file, disk, neighbors.send),
             schedule_update=self._schedule_update,
             schedule_heartbeat=self._schedule_heartbeat,
@@ -156,6 +164,10 @@ class MeshNode:
     def is_ready(self) -> bool:
         return self.consensus.state.is_recovered and not (self.disk.error or self.replica.fault)
 
+    @property
+    def contradicting_names(self) -> set[str]:
+        return self._fetches.head_comparison.contradicting_names
+
     def list_unresolved_contradictions(self) -> list[str]:
         return self._fetches.head_comparison.list_unresolved_contradictions()
 
@@ -184,8 +196,19 @@ class MeshNode:
                 self._handle_heartbeat(sender, message)
             case Prepare() if self.leadership.withholds_promises:
                 pass
+            case Recover() if sender not in self.neighbors.reachable:
+                pass  # See `MemberTracker.merge_announcements`.
+            case ConsensusMessage() if sender in self.contradicting_names:
+                pass
             case ConsensusMessage() if not self.members.uncertain_step:
                 self._handle_consensus_message(sender, message)
+            case Submit():
+                self.control.handle_request(sender, message, self.leadership.leader)
+                self._schedule_update()
+            case FetchEntries():
+                self.control.handle_fetch(sender, message.head)
+            case ControlEntries():
+                self.control.append_entries(message.entries)
             case Approvals():
                 self.ledger.add_approvals(message.approvals)
                 self.driver.decide_step()
@@ -234,6 +257,16 @@ class MeshNode:
         self._fetches.start_step()
         self.driver.start_step()
 
+    def _handle_control_change(self) -> None:
+        self._follow_log()
+        self.driver.decide_step()
+        self._schedule_heartbeat()
+
+    def _follow_log(self) -> None:
+        """A fetched record can bring control entries, which precede the step that it commits."""
+        if self.members.head != self.consensus.state.head:
+            self.members.advance_consensus()
+
     def _handle_consensus_message(self, sender: str, message: ConsensusMessage) -> None:
         """Most are only counted or answered, so they cost no pass over the members."""
         previous_outcome = self.consensus.get_outcome()
@@ -249,16 +282,19 @@ class MeshNode:
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
         self._fetches.head_comparison.handle_heartbeat(sender, heartbeat)
+        if sender in self.contradicting_names:
+            return
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
         self.ledger.handle_heartbeat(sender, heartbeat)
-        has_announcements = self.members.merge_announcements(heartbeat)
+        has_announcements = self.members.merge_announcements(sender, heartbeat)
         self.doubts.handle_heartbeat(sender, heartbeat)
         self.driver.speed.handle_heartbeat(sender, heartbeat)
         self.driver.handle_heartbeat(sender, heartbeat)
-        if has_announcements:
+        if has_announcements or (previous and previous.log.is_fencing > heartbeat.log.is_fencing):
             self.driver.decide_step()
         if (
             has_announcements
+            or self.consensus.state.is_fencing
             or previous is None
             or previous.role != heartbeat.role
             or sender not in self.neighbors.reachable
@@ -269,6 +305,7 @@ class MeshNode:
         self.neighbors.update_links(self.ticker.interval_s)
         self.driver.speed.handle_tick()
         self.catch_up.handle_tick()
+        self.control.handle_tick()
         self.manifests.handle_tick()
         self.ledger.on_tick()
         self.links.dialer.handle_tick()
@@ -299,6 +336,8 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         self.members.pin_members()
+        self._follow_log()
+        self.control.advance_slot(self.decision.is_next_step_undecided)
         peers = self._select_peers(heartbeat := self._build_heartbeat())
         self.decision.check_rejections(peers)
         self.completion.update_confirmation(peers)
@@ -348,6 +387,7 @@ class MeshNode:
             faults=replace(self.faults.build_report(), lost_step=self.decision.lost_step),
             check_results=self.doubts.cross_check.list_results(),
             fetch=self._fetches.build_report(),
+            log=self._fetches.build_log_report(),
             approvals=ApprovalReport(
                 sequences=self.ledger.sequences,
                 saved_sequences=self.ledger.saved_sequences,

@@ -178,7 +178,8 @@ class Monitor:
         if waited_s < MIN_STALL_S or self._node.is_finished:
             return
         wait = self._describe_wait()
-        is_structural = not self._node.is_ready or self._node.leadership.leader is None
+        is_ready = self._node.is_ready and self._node.consensus.state.is_fenced
+        is_structural = not is_ready or self._node.leadership.leader is None
         is_late = waited_s > STALL_FACTOR * self._step_duration_s > 0 or waited_s > 10 * MIN_STALL_S
         # Counts change constantly, so only a change in the remaining text is logged again.
         wait_pattern = "".join(character for character in wait if not character.isdigit())
@@ -217,7 +218,7 @@ class Monitor:
             latest_step=self._latest_step,
             role=self._get_role(),
             leader=node.leadership.leader,
-            is_current=node.consensus.state.is_recovered and is_caught_up and not is_impaired,
+            is_current=node.consensus.state.is_fenced and is_caught_up and not is_impaired,
             lacks_workers=self._empty_pool.lacks_workers,
             waiting_for=self._describe_wait(),
             open_steps=list_open_steps(node),
@@ -244,9 +245,8 @@ class Monitor:
             return "stalled"
         if self._is_paused():
             return "paused"
-        is_recovered = node.consensus.state.is_recovered
         # The others may have extended the run while this peer was down.
-        was_present = is_recovered and self._latest_step is not None
+        was_present = node.consensus.state.is_fenced and self._latest_step is not None
         may_be_extended = node.amendments.is_extension_approved or not was_present
         if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
             return "finished"
@@ -287,9 +287,7 @@ class Monitor:
     def _is_blocked(self) -> bool:
         node = self._node
         voter_count = sum(map(self._is_voting, node.get_peers().values()))
-        return not node.consensus.state.is_recovered or 2 * voter_count <= len(
-            node.membership.names
-        )
+        return not node.consensus.state.is_fenced or 2 * voter_count <= len(node.membership.names)
 
     def _is_voting(self, heartbeat: Heartbeat) -> bool:
         return heartbeat.is_ready and has_steps_left(self._node, heartbeat)
@@ -297,6 +295,8 @@ class Monitor:
     def _describe_outage(self, name: str) -> str | None:
         """Return why member `name` is unreachable now, or None before any dial has ended."""
         neighbors = self._node.neighbors
+        if name in self._node.contradicting_names:
+            return "connected, but its log has another history"
         if name in neighbors.received:
             return "connected, but it does not receive this peer's heartbeats"
         if neighbors.get_link(name):
@@ -341,7 +341,7 @@ class Monitor:
 
     def _get_role(self) -> PeerRole:
         consensus = self._node.consensus
-        if not consensus.state.is_recovered:
+        if not consensus.state.is_fenced:
             return "recovering" if consensus.is_member else "observer"
         return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
 

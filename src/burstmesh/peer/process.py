@@ -134,7 +134,7 @@ class Peer:
                 self._close_starting_socket()
                 node.start()
                 self._restore_vote_digest()
-                self._raise_format_version()
+                self._remove_legacy_files()
                 while True:
                     decisions.report_lapse(opened.own_member)
                     self._reload_decisions()
@@ -244,12 +244,11 @@ class Peer:
             self._network.relays.set_members(members, membership.pinned_members_step)
         self._notices.check_members()
 
-    def _raise_format_version(self) -> None:
-        """Wait for a majority, so that a peer that has upgraded alone can go back."""
+    def _remove_legacy_files(self) -> None:
         if self._node.ledger.is_synchronized:
-            self._node.disk.submit(self._opened.raise_format_version)
+            self._node.disk.submit(self._opened.remove_legacy_files)
         else:
-            self._runtime.call_later(POLL_INTERVAL_S, self._raise_format_version)
+            self._runtime.call_later(POLL_INTERVAL_S, self._remove_legacy_files)
 
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:

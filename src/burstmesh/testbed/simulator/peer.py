@@ -357,8 +357,8 @@ class SimulatedPeer:
     def _handle_event(self, name: str, step: int) -> None:
         if name == "apply" and self.node:
             self._checker.check_state(self, self.node.replica.state)
-        if name == "new_proposal" and self.node and self.node.consensus.proposal:
-            self._checker.check_proposal(self, self.node.consensus.proposal.record)
+        if name == "new_proposal" and self.node and (record := self.node.decision.get_record()):
+            self._checker.check_proposal(self, record)
         self._reach_fault_point(name)
 
     def _reach_fault_point(self, event_name: str) -> None:
