@@ -25,7 +25,7 @@ from burstmesh.storage.snapshots import COMPLETE_PREFIXES
 from burstmesh.storage.votes import VOTE_FILE_NAMES, VoteFile, read_committed_step
 from burstmesh.training.record import hash_bytes
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """A start raises every directory to this version, before it writes anything else."""
 _TAGGED_PREFIXES = (FILE_NAME, UNREADABLE_PREFIX, *VOTE_FILE_NAMES, *COMPLETE_PREFIXES)
 
