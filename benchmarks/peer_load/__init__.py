@@ -1,0 +1,1 @@
+"""One real peer under the traffic of sixteen labs."""
