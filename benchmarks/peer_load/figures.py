@@ -11,8 +11,8 @@ import numpy as np
 from benchmarks.harness.report import Figures
 from burstmesh.monitoring.timeline import read_timeline
 
-NON_DATA_GROUPS = ("state", "direction", "canary")
-"""The optimizer and the canary. All other threads count as the data path."""
+NON_DATA_GROUPS = ("state", "direction", "canary", "pool_load")
+"""The optimizer, the canary and the stand-in for 200 workers. The rest is the data path."""
 
 
 class Counters(NamedTuple):

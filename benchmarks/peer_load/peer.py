@@ -1,10 +1,22 @@
-"""`burstmesh peer`, with thread names that the kernel reports."""
+"""`burstmesh peer`, with thread names that the kernel reports, and the load of a large pool."""
 
 import contextlib
 import threading
+import time
 from pathlib import Path
 
 from burstmesh.cli.main import main
+
+POOL_INTERVAL_S, POOL_CPU_S = 0.1, 0.02
+"""The reports and reconciliations of 200 workers hold the GIL for a fifth of the time."""
+
+
+def hold_gil_periodically():
+    while True:
+        stop_s = time.thread_time() + POOL_CPU_S
+        while time.thread_time() < stop_s:
+            sum(range(1000))
+        time.sleep(POOL_INTERVAL_S - POOL_CPU_S)
 
 
 def export_thread_names():
@@ -31,4 +43,5 @@ def disable_audits():
 if __name__ == "__main__":
     export_thread_names()
     disable_audits()
+    threading.Thread(target=hold_gil_periodically, name="pool_load", daemon=True).start()
     main()
