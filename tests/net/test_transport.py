@@ -9,20 +9,20 @@ import resource
 import socket
 import ssl
 import sys
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
-from burstmesh.net import short_calls, sockets
+from burstmesh.net import openssl, sockets
 from burstmesh.net import transport as transport_module
-from burstmesh.net.connection import BATCH_BYTES, MEMBER_BATCH_BYTES
+from burstmesh.net.connection import BATCH_BYTES
 from burstmesh.net.credential import parse_token
 from burstmesh.net.frames import HEADER
 from burstmesh.net.identity import issue_worker_token
 from burstmesh.net.sockets import MAX_MEMBER_SEGMENT_BYTES
+from burstmesh.net.streams import TURN_BYTES
 from burstmesh.runtime import Identity
 from burstmesh.training.shards import ShardSet
 from tests.net.nodes import CREDENTIALS, MEMBERS, PROTOCOL, Node, Note, create_worker, run_on_loop
@@ -65,9 +65,9 @@ async def test_messages_and_payloads_arrive_in_both_directions(bulk_stream_count
 async def test_messages_up_to_the_limit_of_the_protocol_arrive(bulk_stream_count, is_local):
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     link, generator = await a.connect(b, bulk_stream_count, is_local=is_local), random.Random(1)
-    token_sizes = [10, 16_370, 60_000, BATCH_BYTES, 400_000, MEMBER_BATCH_BYTES]
+    token_sizes = [10, 16_370, 60_000, BATCH_BYTES, 400_000, 4 * BATCH_BYTES]
     token_sizes.append(PROTOCOL.max_message_bytes - 100)
-    payload_sizes = [0, 1, 2 * BATCH_BYTES + 1, 2 * MEMBER_BATCH_BYTES + 1]
+    payload_sizes = [0, 1, 2 * BATCH_BYTES + 1, TURN_BYTES + 1]
     expected, sent = {}, []
     for index, sizes in enumerate(itertools.product(token_sizes, payload_sizes)):
         tokens, payload = expected[index] = tuple(map(generator.randbytes, sizes))
@@ -410,41 +410,30 @@ async def test_worker_connections_leave_descriptors_for_members(monkeypatch):
     assert (await Node(CREDENTIALS["b"]).connect(a)).is_open
 
 
-@pytest.mark.parametrize("has_handle", [True, False])
 @run_on_loop
-async def test_a_partial_write_of_openssl_loses_no_byte(has_handle, monkeypatch):
-    if not has_handle:
-        monkeypatch.setattr(short_calls, "find_openssl_handle", lambda session: None)
-    elif not short_calls._openssl:
-        pytest.skip("this Python gives no access to OpenSSL")
+async def test_a_partial_write_of_ssl_loses_no_byte(monkeypatch):
+    monkeypatch.setattr(openssl, "find_handle", lambda session: 0)
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
-    link, openssl, write = await a.connect(b), short_calls._openssl, ssl.SSLObject.write
+    link, write = await a.connect(b), ssl.SSLObject.write
     monkeypatch.setattr(ssl.SSLObject, "write", lambda session, data: write(session, data[:100]))
-    if has_handle:
-        partial_openssl = SimpleNamespace(
-            SSL_read=openssl.SSL_read,
-            SSL_get_error=openssl.SSL_get_error,
-            SSL_write=lambda handle, data, size: openssl.SSL_write(handle, data, min(size, 100)),
-        )
-        monkeypatch.setattr(short_calls, "_openssl", partial_openssl)
     link.send(Note(1), payload := os.urandom(5000))
     await wait_until(lambda: b.messages)
     assert bytes(b.messages[0][-1]) == payload
 
 
 def test_an_untested_python_is_not_read_through_a_pointer(monkeypatch):
-    monkeypatch.setattr(sys, "version_info", (3, short_calls.NEWEST_TESTED_PYTHON[1] + 1, 0))
-    assert short_calls._load_openssl() is None
+    monkeypatch.setattr(sys, "version_info", (3, openssl.NEWEST_TESTED_PYTHON[1] + 1, 0))
+    assert openssl._load_library() == (None, b"")
 
 
 @pytest.mark.parametrize("has_handle", [True, False])
 @run_on_loop
-async def test_records_keep_the_gil_unless_openssl_is_linked_statically(has_handle, monkeypatch):
+async def test_kernels_decrypt_unless_openssl_is_linked_statically(has_handle, monkeypatch):
     if not has_handle:
-        monkeypatch.setattr(short_calls, "find_openssl_handle", lambda session: None)
+        monkeypatch.setattr(openssl, "find_handle", lambda session: 0)
     elif "_ssl" in sys.builtin_module_names:
         pytest.skip("this Python links OpenSSL statically")
-    elif sys.version_info[:2] > short_calls.NEWEST_TESTED_PYTHON:
+    elif sys.version_info[:2] > openssl.NEWEST_TESTED_PYTHON:
         pytest.skip("this Python is too new for the handle")
     a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
     link, record_sizes = await a.connect(b), []
@@ -457,7 +446,7 @@ async def test_records_keep_the_gil_unless_openssl_is_linked_statically(has_hand
     monkeypatch.setattr(ssl.SSLObject, "read", record_read)
     link.send(Note(1))
     await wait_until(lambda: b.messages)
-    assert record_sizes.count(len(PROTOCOL.encode_head(Note(1)))) == (not has_handle)
+    assert sum(record_sizes) == (not has_handle) * len(PROTOCOL.encode_head(Note(1)))
     link.send(Note(2), payload := os.urandom(1_234_567))
     await wait_until(lambda: len(b.messages) == 2)
     assert bytes(b.messages[1][-1]) == payload and bool(record_sizes) != has_handle

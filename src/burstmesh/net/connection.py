@@ -1,39 +1,51 @@
 """One connection on a non-blocking socket, with or without TLS."""
 
 import contextlib
+import errno
+import os
 import socket
 import ssl
 import threading
+from array import array
 from typing import Any, NamedTuple
 
-import numpy as np
-
-from burstmesh.memory import has_spill_files
-from burstmesh.net import sockets
+from burstmesh.kernels.selected import kernels
+from burstmesh.net import openssl, sockets
 from burstmesh.net.credential import Revocations
 from burstmesh.net.frames import FrameParser, WireProtocol
-from burstmesh.net.short_calls import RecordCipher, receive_bytes, send_bytes, write_all
 from burstmesh.runtime import Buffer
 
 BATCH_BYTES = 1 << 17
-"""The most payload bytes that one system call sends or receives under TLS. A busy
-connection retains a buffer of about this size for each direction."""
-MEMBER_BATCH_BYTES = 1 << 19
-"""The same on a peer, which has the memory, and whose threads wait for the GIL after each
-call (journal/peer-event-thread.md)."""
+"""The most ciphertext of one system call. A busy connection retains about this much for each
+direction."""
 RECORD_BYTES = 1 << 14
-"""The most content in one TLS record."""
+"""The most content in one TLS record. A transfer of less keeps the GIL."""
 _MIN_LOW_WATER_BYTES = 1 << 16
 """Below this, changing SO_RCVLOWAT costs more than the wake-ups that it saves."""
 
 _thread_state = threading.local()
 
 
-def _get_scratch(byte_count: int) -> memoryview:
-    """Return the buffer that the calling thread's connections share."""
-    if len(getattr(_thread_state, "scratch", b"")) < byte_count:
-        _thread_state.scratch = bytearray(byte_count)
-    return memoryview(_thread_state.scratch)[:byte_count]
+def _get_scratch(transfer_bytes: int) -> memoryview:
+    """Return the buffer that the calling thread's connections share.
+
+    A kernel releases the GIL with the larger one, since a payload may be in a spill file.
+    """
+    if not hasattr(_thread_state, "scratches"):
+        scratch = memoryview(bytearray(BATCH_BYTES))
+        _thread_state.scratches = scratch[: 2 * RECORD_BYTES], scratch
+    return _thread_state.scratches[transfer_bytes >= RECORD_BYTES]  # type: ignore[no-any-return]
+
+
+def _check_transfer(transfer: "array[int]") -> int:
+    """Return the byte count of a `Transfer` of sockets.h, or raise its error."""
+    byte_count, error_number, tls_error = transfer
+    if error_number < 0:
+        reason = openssl.describe_error(tls_error) if tls_error else "closed by the remote"
+        raise ConnectionError(reason)
+    if error_number not in (0, errno.EAGAIN):
+        raise OSError(error_number, os.strerror(error_number))
+    return byte_count
 
 
 class RemoteCertificate(NamedTuple):
@@ -58,15 +70,18 @@ class RemoteCertificate(NamedTuple):
 
 
 class Connection:
-    """Owns `plain_socket`, and moves bytes directly between it and the caller's buffers."""
+    """Owns `plain_socket`, and moves bytes directly between it and the caller's buffers.
 
-    batch_bytes = 1 << 22
-    """The most payload bytes to pass to one `write`."""
+    A `start_` method may be in a batch of kernels, and its `finish_` method follows that batch.
+    """
 
     def __init__(self, plain_socket: socket.socket, received_data: bytes = b"") -> None:
         self.socket = plain_socket
         self._unsent: list[Buffer] = []
         self._received_data = received_data
+        self._handle = 0
+        """The `SSL *` with which the kernels encrypt and decrypt, if they do."""
+        self._sending, self._receiving = array("q", [0, 0, 0]), array("q", [0, 0, 0])
 
     async def send_message(self, protocol: WireProtocol, message: Any) -> None:
         self.write(protocol.encode_head(message))
@@ -81,75 +96,78 @@ class Connection:
             elif frame := parser.advance(count):
                 return frame[0]
 
-    def write(self, *parts: Buffer) -> None:
-        """Start sending `parts`, which must not change until the connection is flushed."""
+    def queue_parts(self, *parts: Buffer) -> None:
+        """`parts` must not change until the connection is flushed."""
         self._unsent += filter(None, parts)
-        self.flush()
 
-    def flush(self) -> None:
-        """Send as much of the written data as the kernel accepts."""
-        if unsent := self._unsent:
-            try:
-                count = self._write_socket(unsent)
-            except BlockingIOError:
-                return
-            while unsent and count >= len(unsent[0]):
-                count -= len(unsent.pop(0))
-            if count:
-                unsent[0] = memoryview(unsent[0])[count:]
+    def write(self, *parts: Buffer) -> None:
+        """Queue `parts`, and send as much as the kernel accepts."""
+        self.queue_parts(*parts)
+        self.start_send()
+        self.finish_send()
 
     async def wait_until_flushed(self) -> None:
-        while not self.is_flushed:
+        while self.unsent_bytes:
             await sockets.wait_until_writable(self.socket)
-            self.flush()
+            self.write()
 
     @property
-    def is_flushed(self) -> bool:
-        return not self._unsent
+    def unsent_bytes(self) -> int:
+        return sum(map(len, self._unsent))
 
-    def count_unacknowledged_bytes(self) -> int:
-        return sum(map(len, self._unsent)) + sockets.count_unacknowledged_bytes(self.socket)
+    @property
+    def is_full(self) -> bool:
+        """Whether the socket has refused bytes in the latest send."""
+        return bool(self._sending[1])
 
-    def receive_into(self, buffer: memoryview) -> int:
-        """Fill the start of `buffer` and return the byte count. At 0, wait for the socket."""
+    @property
+    def is_drained(self) -> bool:
+        """Whether the latest receive has emptied the socket."""
+        return bool(self._receiving[1])
+
+    def start_send(self) -> None:
+        head, payload, *_ = *self._unsent, b"", b""
+        arguments = self._list_arguments(self._sending, len(payload) or len(head) - 1)
+        kernels.send_bytes(*arguments, head, payload)
+
+    def finish_send(self) -> None:
+        count, unsent = _check_transfer(self._sending), self._unsent
+        while unsent and count >= len(unsent[0]):
+            count -= len(unsent.pop(0))
+        if count:
+            unsent[0] = memoryview(unsent[0])[count:]
+
+    def start_receive(self, buffer: memoryview) -> None:
         if data := self._received_data[: len(buffer)]:
             buffer[: len(data)], self._received_data = data, self._received_data[len(data) :]
-            return len(data)
-        return self._read_socket(buffer, keeps_gil=len(buffer) < RECORD_BYTES)
+            self._receiving = array("q", [len(data), 0, 0])
+        else:
+            kernels.receive_bytes(*self._list_arguments(self._receiving, len(buffer)), buffer)
 
-    def _write_socket(self, parts: list[Buffer]) -> int:
-        if sum(map(len, parts)) <= RECORD_BYTES:
-            return send_bytes(self.socket, b"".join(parts))
-        return self.socket.sendmsg(parts, (), socket.MSG_NOSIGNAL)
+    def finish_receive(self, buffer: memoryview) -> int:
+        """Return the number of bytes that are now at the start of `buffer`."""
+        return _check_transfer(self._receiving)
 
-    def _read_socket(self, buffer: memoryview, keeps_gil: bool) -> int:
-        """A payload may be in a spill file, whose page faults must not hold the GIL."""
-        try:
-            count = (receive_bytes if keeps_gil else socket.socket.recv_into)(self.socket, buffer)
-        except BlockingIOError:
-            return 0
-        if not count:
-            raise ConnectionError("closed by the remote")
-        return count
+    def receive_into(self, buffer: memoryview) -> int:
+        self.start_receive(buffer)
+        return self.finish_receive(buffer)
+
+    def _list_arguments(self, transfer: "array[int]", byte_count: int) -> tuple[Any, ...]:
+        fields = transfer, openssl.FUNCTION_ADDRESSES, self.socket.fileno(), self._handle
+        return *fields, _get_scratch(byte_count)
 
 
 class TlsConnection(Connection):
     """TLS through memory BIOs, so that a system call moves a batch instead of one record.
 
-    All other methods need a completed `perform_handshake`. One thread may then receive while
-    another sends. journal/transport.md has the measurements.
+    All other methods need a completed `perform_handshake`. Until `use_kernels`, `ssl` encrypts and
+    decrypts, and the base class moves the ciphertext. Only one thread may use it at a time.
     """
 
-    def __init__(self, plain_socket: socket.socket, batch_bytes: int) -> None:
+    def __init__(self, plain_socket: socket.socket) -> None:
         super().__init__(plain_socket)
-        self.batch_bytes = batch_bytes
-        self._session_lock = threading.Lock()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._low_water_bytes = 1
-        self._plaintext = memoryview(b"")
-        """The unread rest of the latest record."""
-        self._is_drained = False
-        """The latest system call emptied the socket, so another one would probably fail."""
 
     async def perform_handshake(
         self, context: ssl.SSLContext, server_name: str | None
@@ -157,7 +175,7 @@ class TlsConnection(Connection):
         """Act as the client if there is a `server_name`."""
         sockets.configure_connection(self.socket)
         session = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
-        self._session = session
+        self._session: Any = session
         while True:
             try:
                 session.do_handshake()
@@ -174,7 +192,6 @@ class TlsConnection(Connection):
             self._receive_ciphertext()
         self.write()
         await self.wait_until_flushed()
-        self._cipher = RecordCipher(session)
         certificate: Any = session.getpeercert()
         if not certificate:  # The context verifies none, so the remote has no identity.
             return RemoteCertificate(b"", {}, 0.0, session.context)
@@ -191,59 +208,59 @@ class TlsConnection(Connection):
 
     def remove_encryption(self) -> Connection:
         """Continue without TLS. Both ends call this at the same position of both directions."""
-        return Connection(self.socket, bytes(self._plaintext) + self._incoming.read())
+        return Connection(self.socket, self._incoming.read())
 
-    def write(self, *parts: Buffer) -> None:
-        with self._session_lock:
-            for part in filter(None, parts):
-                if len(part) <= RECORD_BYTES or not has_spill_files():
-                    self._cipher.encrypt_records(part)
-                else:
-                    write_all(self._session, part)
-            ciphertext = self._outgoing.read()
-        super().write(ciphertext)
+    def use_kernels(self) -> None:
+        """Call this while nothing is unsent. It does nothing if `ssl` gives no access."""
+        self._handle = openssl.find_handle(self._session)
 
-    def receive_into(self, buffer: memoryview) -> int:
-        count = self._decrypt_into(buffer)
-        if not count and not self._is_drained and self._receive_ciphertext():
-            count = self._decrypt_into(buffer)
-        if not count:
-            self._is_drained = False
-            # OpenSSL may hold up to one record of the expected bytes.
-            self._set_low_water_mark(len(buffer) - RECORD_BYTES)
+    def retain_record_buffers(self) -> None:
+        if self._handle:
+            openssl.retain_record_buffers(self._handle)
+
+    @property
+    def unsent_bytes(self) -> int:
+        return super().unsent_bytes + (self._outgoing.pending if self._handle else 0)
+
+    def queue_parts(self, *parts: Buffer) -> None:
+        if self._handle:
+            super().queue_parts(*parts)
+            return
+        for part in parts:
+            while part:
+                part = memoryview(part)[self._session.write(part[:BATCH_BYTES]) :]
+                super().queue_parts(self._outgoing.read())
+        super().queue_parts(self._outgoing.read())
+
+    def start_receive(self, buffer: memoryview) -> None:
+        if self._handle:
+            super().start_receive(buffer)
+
+    def finish_receive(self, buffer: memoryview) -> int:
+        if self._handle:
+            count = super().finish_receive(buffer)
+        elif (count := self._decrypt_into(buffer)) < len(buffer):
+            self._receive_ciphertext()
+            count += self._decrypt_into(buffer[count:])
+        if count < len(buffer):  # OpenSSL may hold up to one record of the expected bytes.
+            self._set_low_water_mark(len(buffer) - count - RECORD_BYTES)
         return count
-
-    def _write_socket(self, parts: list[Buffer]) -> int:
-        return send_bytes(self.socket, parts[0] if len(parts) == 1 else b"".join(parts))
 
     def _decrypt_into(self, buffer: memoryview) -> int:
-        plaintext = self._plaintext or self._decrypt_records(len(buffer))
-        count = min(len(buffer), len(plaintext))
-        if count < RECORD_BYTES or not has_spill_files():
-            buffer[:count] = plaintext[:count]
-        else:  # This releases the GIL, as `_read_socket` does.
-            np.copyto(np.frombuffer(buffer, np.uint8, count), plaintext[:count])
-        rest = plaintext[count:]
-        self._plaintext = rest if self._plaintext and rest else memoryview(bytes(rest))
-        return count
-
-    def _decrypt_records(self, byte_count: int) -> memoryview:
-        """Return a view of the thread's scratch, with whole records until `byte_count` is met."""
-        scratch = _get_scratch(self.batch_bytes + RECORD_BYTES)
-        count, limit = 0, min(byte_count, self.batch_bytes)
-        with self._session_lock, contextlib.suppress(ssl.SSLWantReadError):
-            while count < limit and self._incoming.pending:
-                if not (record_bytes := self._cipher.decrypt_record(scratch[count:])):
+        count = 0
+        with contextlib.suppress(ssl.SSLWantReadError):
+            while count < len(buffer):
+                if not (record_bytes := self._session.read(len(buffer) - count, buffer[count:])):
                     raise ConnectionError("closed by the remote")
                 count += record_bytes
-        return scratch[:count]
+        return count
 
-    def _receive_ciphertext(self) -> int:
-        scratch = _get_scratch(self.batch_bytes)
-        count = self._read_socket(scratch, keeps_gil=True)
-        self._is_drained = count < len(scratch)
-        with self._session_lock:
-            return self._incoming.write(scratch[:count])
+    def _receive_ciphertext(self) -> None:
+        """The records before a close may complete a message, so its error waits for them."""
+        super().start_receive(scratch := _get_scratch(BATCH_BYTES))
+        if count := self._receiving[0]:
+            self._receiving[1] = 0
+        self._incoming.write(scratch[: count or _check_transfer(self._receiving)])
 
     def _set_low_water_mark(self, expected_bytes: int) -> None:
         """Make the socket readable only when a batch of the `expected_bytes` has arrived."""

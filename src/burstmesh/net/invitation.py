@@ -16,7 +16,7 @@ import msgspec
 
 from burstmesh.config.members import parse_address
 from burstmesh.errors import InputError, ProtocolError, UnavailableError
-from burstmesh.net.connection import BATCH_BYTES, TlsConnection
+from burstmesh.net.connection import TlsConnection
 from burstmesh.net.credential import create_tls_context, hash_certificate
 from burstmesh.net.handshake import HANDSHAKE, Welcome
 from burstmesh.net.identity import create_guest_credential
@@ -107,7 +107,7 @@ async def perform_guest_handshake(secret: bytes, opened: socket.socket) -> TlsCo
     credential = create_guest_credential(secret)
     context = create_tls_context(credential, [credential.certificate], server_side=False)
     context.verify_mode = ssl.CERT_NONE  # A token has only the digest of the certificate.
-    connection = TlsConnection(opened, BATCH_BYTES)
+    connection = TlsConnection(opened)
     await connection.perform_handshake(context, "guest")
     return connection
 

@@ -5,7 +5,7 @@ one shared queue when it has finished its last, so a slow stream carries less. A
 stream 0 sends payloads there whenever no message is waiting.
 
 On a peer, the first large payload in either direction moves the TLS streams that carry payloads to
-the bulk threads.
+the bulk thread.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from typing import Any
 import msgspec
 
 from burstmesh.errors import ProtocolError
-from burstmesh.net.bulk_threads import BulkThreads
+from burstmesh.net.bulk_thread import BulkThread
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
@@ -54,7 +54,7 @@ class SocketLink:
         on_close: Callable[["SocketLink"], None],
         *,
         is_outbound: bool,
-        bulk_threads: BulkThreads | None,
+        bulk_thread: BulkThread | None,
     ) -> None:
         self.remote = remote
         self.close_reason: str | None = None
@@ -87,7 +87,7 @@ class SocketLink:
         self._on_close = on_close
         self._messages, self._payloads = FrameQueue(), FrameQueue()
         self._payload_streams: list[Stream] = []
-        self._bulk_threads = bulk_threads
+        self._bulk_thread = bulk_thread
         """None if the streams stay on the event thread, and once they have left it."""
         self._has_bulk_data = self._has_new_payloads = False
         self._is_flush_scheduled = False
@@ -118,7 +118,7 @@ class SocketLink:
         control_socket = control.connection.socket
         self.is_same_host = is_local(control_socket)
         if self.is_same_host:
-            self._bulk_threads = None  # Without TLS, a payload takes one system call.
+            self._bulk_thread = None  # Without TLS, a payload takes one system call.
         else:
             if self.protocol.avoids_bbr:
                 avoid_bbr(control_socket)
@@ -233,14 +233,14 @@ class SocketLink:
             stream.close()
         self._final_sent_bytes, self._final_received_bytes = self.sent_bytes, self.received_bytes
         self.streams, self._payload_streams, self._payload_bytes = {}, [], 0
-        self._messages = FrameQueue()  # A writer on a bulk thread still sends the last ones.
+        self._messages = FrameQueue()  # A writer on the bulk thread still sends the last ones.
         self._payloads.clear()
         self._on_close(self)
 
     def deliver_message(self, message: Any, payload: Buffer) -> None:
         if self.is_standby:
             self.activate()
-        if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
+        if self._bulk_thread and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
             self._has_bulk_data = True
             self._schedule_flush()
         if self.on_credential_update and isinstance(message, CredentialUpdate):
@@ -272,10 +272,10 @@ class SocketLink:
 
     def _flush_streams(self) -> None:
         self._is_flush_scheduled = False
-        if self._bulk_threads and self._has_bulk_data:
+        if self._bulk_thread and self._has_bulk_data:
             for stream in self._payload_streams:
-                stream.move_to_threads(self._bulk_threads)
-            self._bulk_threads = None
+                stream.move_to_thread(self._bulk_thread)
+            self._bulk_thread = None
         has_payloads, self._has_new_payloads = self._has_new_payloads, False
         for index, stream in self.streams.items():
             if self.is_open and (has_payloads or index == 0):

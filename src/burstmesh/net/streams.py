@@ -1,20 +1,20 @@
 """One connection of a link: a reader and a writer of frames.
 
-Both begin on the event thread, which may move them to the bulk threads, once. The state of each is
-only changed on the thread of its own `loop`. The link's methods only run on the event thread.
+Both begin on the event thread, which may move them to the bulk thread, once. Their state is only
+changed on the thread of their `loop`. The link's methods only run on the event thread.
 """
 
 import asyncio
 import heapq
 import itertools
-import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Protocol
 
 from burstmesh.errors import ProtocolError
 from burstmesh.memory import RETRY_DELAY_S, is_receiving_paused, was_receiving_paused
-from burstmesh.net.bulk_threads import BulkThreads
-from burstmesh.net.connection import RECORD_BYTES, Connection
+from burstmesh.net import sockets
+from burstmesh.net.bulk_thread import BulkThread, Transfer
+from burstmesh.net.connection import RECORD_BYTES, Connection, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
 from burstmesh.runtime import Buffer, Priority
 
@@ -67,24 +67,44 @@ class StreamOwner(Protocol):
 
 class _Direction:
     def __init__(self, link: StreamOwner, connection: Connection) -> None:
-        self.loop = link.loop
+        self.loop: asyncio.AbstractEventLoop | BulkThread = link.loop
         self.byte_count = 0
         self._link = link
         self._connection = connection
         self._descriptor = connection.socket.fileno()
+        self._is_scheduled = False
 
     def call_on_loop(self, callback: Callable[..., object], *arguments: Any) -> None:
         """For the event thread."""
         if self.loop is self._link.loop:
             callback(*arguments)
         else:
-            self.loop.call_soon_threadsafe(callback, *arguments)
+            self.loop.call_soon(callback, *arguments)
 
-    def _call_link(self, method: Callable[..., None], *arguments: Any) -> None:
+    def _call_link(self, method: Callable[..., object], *arguments: Any) -> None:
         if self.loop is self._link.loop:
             method(*arguments)
         else:
             self._link.loop.call_soon_threadsafe(method, *arguments)
+
+    def _schedule_call(self, callback: Callable[[], None]) -> None:
+        """The stream may move to the bulk thread before `callback` is due."""
+
+        def run_callback() -> None:
+            self._is_scheduled = False
+            self.call_on_loop(callback)
+
+        if self.loop is not self._link.loop:
+            self.loop.call_soon(callback)
+        elif not self._is_scheduled:
+            self._is_scheduled = True
+            self.loop.call_soon(run_callback)
+
+    def _run_transfer(self, transfer: Transfer) -> None:
+        if isinstance(self.loop, BulkThread):
+            self.loop.add_transfer(transfer)
+        else:
+            all(transfer())
 
 
 class FrameReader(_Direction):
@@ -94,37 +114,41 @@ class FrameReader(_Direction):
         """If so, it pauses while neither the memory budget nor the disk has room."""
         self._parser = parser
         self._is_reading = False
-        self._scheduled_read: asyncio.Handle | None = None
         self._frame_count = 0
         self._delivered_position = 0
         """Only the event thread changes this."""
 
     def start_reading(self) -> None:
+        """Data that the connection has buffered does not make the socket readable."""
         self._is_reading = True
         self.loop.add_reader(self._descriptor, self.read_frames)
-        self._schedule_read()
+        self._schedule_call(self.read_frames)
 
     def stop_reading(self) -> None:
         self._is_reading = False
         self.loop.remove_reader(self._descriptor)
-        if self._scheduled_read:
-            self._scheduled_read.cancel()
-            self._scheduled_read = None
 
     def read_frames(self) -> None:
-        parser, budget = self._parser, TURN_BYTES
+        self._run_transfer(self._receive_frames)
+
+    def _receive_frames(self) -> Iterator[bool]:
+        connection, parser, budget = self._connection, self._parser, TURN_BYTES
         while self._is_reading:
             if budget <= 0:
-                self._schedule_read()
+                self._schedule_call(self.read_frames)
                 return
             if self.carries_bulk_data and is_receiving_paused():
                 self.stop_reading()
-                self._scheduled_read = self.loop.call_later(RETRY_DELAY_S, self._end_pause)
+                self._call_link(self._link.loop.call_later, RETRY_DELAY_S, self._resume_reading)
                 return
+            buffer = parser.get_buffer()[:TURN_BYTES]
+            if is_long := len(buffer) >= RECORD_BYTES:
+                yield True
+            connection.start_receive(buffer)
+            if is_long:
+                yield True
             try:
-                if not (count := self._connection.receive_into(parser.get_buffer())):
-                    return
-                frame = parser.advance(count)
+                frame = parser.advance(count := connection.finish_receive(buffer))
             except (OSError, ProtocolError) as error:
                 self.stop_reading()
                 self._call_link(self._link.handle_error, error)
@@ -138,6 +162,8 @@ class FrameReader(_Direction):
                 if position - self._delivered_position > MAX_UNDELIVERED_BYTES:
                     self.stop_reading()
                     self._call_link(self._resume_reading)
+            elif count < len(buffer) and connection.is_drained:
+                return
 
     def _deliver_frame(self, position: int, message: Any, payload: Buffer) -> None:
         self._delivered_position = position
@@ -148,40 +174,20 @@ class FrameReader(_Direction):
         if self._link.is_open:
             self.call_on_loop(self.start_reading)
 
-    def _end_pause(self) -> None:
-        self._scheduled_read = None
-        self.start_reading()
-
-    def _schedule_read(self) -> None:
-        """Data that the connection has buffered does not make the socket readable."""
-        if not self._scheduled_read:
-            self._scheduled_read = self.loop.call_soon(self._run_scheduled_read)
-
-    def _run_scheduled_read(self) -> None:
-        self._scheduled_read = None
-        self.read_frames()
-
 
 class FrameWriter(_Direction):
     def __init__(self, link: StreamOwner, connection: Connection) -> None:
         super().__init__(link, connection)
         self.queues: list[FrameQueue] = []
         self.flushed_payload_bytes = 0
-        self._taken_payload_bytes = 0
+        self._taken_bytes = self._taken_payload_bytes = 0
         self._is_waiting = self._has_written = False
         self._head, self._payload = b"", NO_BYTES
         self._on_sent: list[Callable[[], None]] = []
-        self._acknowledged_bytes = 0
-        self._count_lock = threading.Lock()
-        """Held while `byte_count` and the connection's buffers disagree."""
 
     def measure_acknowledged_bytes(self) -> int:
-        """For the event thread. During a write, it gets the previous result and does not wait."""
-        if self._count_lock.acquire(blocking=False):
-            unacknowledged_bytes = self._connection.count_unacknowledged_bytes()
-            self._acknowledged_bytes = self.byte_count - unacknowledged_bytes
-            self._count_lock.release()
-        return self._acknowledged_bytes
+        """For the event thread. During a write, the result is too low."""
+        return self.byte_count - sockets.count_unacknowledged_bytes(self._connection.socket)
 
     def start_writing(self) -> None:
         if not self._is_waiting:
@@ -193,42 +199,55 @@ class FrameWriter(_Direction):
 
     def send_keepalive(self) -> None:
         """Do nothing if there has been a write since the last call."""
-        if not self._has_written and not self._is_waiting:
+        if not (self._has_written or self._is_waiting or self._payload):
             self._head = KEEPALIVE_FRAME
             self.write_frames()
         self._has_written = False
 
     def write_frames(self) -> None:
+        self._run_transfer(self._send_frames)
+
+    def _send_frames(self) -> Iterator[bool]:
         connection, budget = self._connection, TURN_BYTES
-        try:
-            with self._count_lock:
-                connection.flush()
-            while connection.is_flushed:
-                self._finish_write()
-                if budget <= 0 or not (self._head or self._payload or self._take_frames()):
+        while connection.socket.fileno() >= 0:
+            if budget <= 0:
+                self._schedule_call(self.write_frames)
+                return
+            try:
+                if not (connection.unsent_bytes or self._queue_next_part()):
                     break
-                batch_bytes = connection.batch_bytes
-                head, self._head = self._head[:batch_bytes], self._head[batch_bytes:]
-                batch = self._payload[: 0 if self._head else batch_bytes]
-                self._payload = self._payload[len(batch) :] or NO_BYTES
-                with self._count_lock:
-                    self.byte_count += len(head) + len(batch)
-                    connection.write(head, batch)
-                self._has_written = True
-                self._taken_payload_bytes += len(batch)
-                budget -= len(head) + len(batch)
-            else:
-                budget = 0
-        except OSError as error:
-            self.stop_writing()
-            self._call_link(self._link.handle_error, error)
-            return
-        if self._is_waiting != (budget <= 0):
-            self._is_waiting = budget <= 0
-            if self._is_waiting:
-                self.loop.add_writer(self._descriptor, self.write_frames)
-            else:
+                if is_long := (unsent_bytes := connection.unsent_bytes) > RECORD_BYTES:
+                    yield True
+                connection.start_send()
+                if is_long:
+                    yield True
+                connection.finish_send()
+            except OSError as error:
                 self.stop_writing()
+                self._call_link(self._link.handle_error, error)
+                return
+            self.byte_count = max(self.byte_count, self._taken_bytes - connection.unsent_bytes)
+            budget -= unsent_bytes
+            if connection.is_full:
+                if not self._is_waiting:
+                    self._is_waiting = True
+                    self.loop.add_writer(self._descriptor, self.write_frames)
+                return
+        if self._is_waiting:
+            self.stop_writing()
+
+    def _queue_next_part(self) -> bool:
+        """Call this once the connection is flushed. Return False if nothing is left to send."""
+        self._finish_write()
+        if not (self._head or self._payload or self._take_frames()):
+            return False
+        head, part = self._head, self._payload[:TURN_BYTES]
+        self._head, self._payload = b"", self._payload[len(part) :] or NO_BYTES
+        self._connection.queue_parts(head, part)
+        self._has_written |= head is not KEEPALIVE_FRAME
+        self._taken_bytes += len(head) + len(part)
+        self._taken_payload_bytes += len(part)
+        return True
 
     def _take_frames(self) -> bool:
         """Join small frames, and the head of at most one large frame, into one write."""
@@ -259,19 +278,24 @@ class Stream:
     """All methods are for the event thread."""
 
     def __init__(self, link: StreamOwner, connection: Connection, parser: FrameParser) -> None:
+        if isinstance(connection, TlsConnection):
+            connection.use_kernels()
         self.connection = connection
         self.reader = FrameReader(link, connection, parser)
         self.writer = FrameWriter(link, connection)
         self._silent_tick_count = self._received_bytes = 0
 
-    def move_to_threads(self, threads: BulkThreads) -> None:
+    def move_to_thread(self, thread: BulkThread) -> None:
         """The caller must not be inside a call of the reader or the writer."""
         reader, writer = self.reader, self.writer
         reader.stop_reading()
         writer.stop_writing()
-        reader.loop, writer.loop = threads.get_loop("receive"), threads.get_loop("send")
-        reader.call_on_loop(reader.start_reading)
-        writer.call_on_loop(writer.start_writing)
+        assert isinstance(self.connection, TlsConnection)
+        self.connection.retain_record_buffers()
+        thread.add_socket(self.connection.socket.fileno())
+        reader.loop = writer.loop = thread
+        thread.call_soon(reader.start_reading)
+        thread.call_soon(writer.start_writing)
 
     def count_silent_tick(self) -> int:
         """Send a keepalive if idle, and return the number of ticks since data last arrived."""
@@ -287,13 +311,11 @@ class Stream:
         return self._silent_tick_count
 
     def close(self) -> None:
-        """The second direction to stop closes the socket, so that none uses a stale descriptor."""
-        stop_counts = itertools.count(1)
+        def close_socket() -> None:
+            self.reader.stop_reading()
+            if isinstance(self.writer.loop, BulkThread):
+                self.writer.loop.run_transfers()  # One may have the link's last messages.
+            self.writer.stop_writing()
+            self.connection.socket.close()
 
-        def stop_direction(stop: Callable[[], None]) -> None:
-            stop()
-            if next(stop_counts) == 2:
-                self.connection.socket.close()
-
-        self.reader.call_on_loop(stop_direction, self.reader.stop_reading)
-        self.writer.call_on_loop(stop_direction, self.writer.stop_writing)
+        self.reader.call_on_loop(close_socket)

@@ -24,10 +24,8 @@ from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import Member
 from burstmesh.errors import ProtocolError
 from burstmesh.net import sockets
-from burstmesh.net.bulk_threads import BulkThreads
+from burstmesh.net.bulk_thread import BulkThread
 from burstmesh.net.connection import (
-    BATCH_BYTES,
-    MEMBER_BATCH_BYTES,
     RECORD_BYTES,
     RemoteCertificate,
     TlsConnection,
@@ -95,10 +93,9 @@ class Transport:
         self._handshakes: dict[asyncio.Task[None], None] = {}
         self._listener_tasks: list[asyncio.Task[None]] = []
         self._contexts: dict[tuple[Role, bool], ssl.SSLContext] = {}
-        self._batch_bytes = MEMBER_BATCH_BYTES if credential.is_member else BATCH_BYTES
-        self._bulk_threads = BulkThreads() if credential.is_member else None
+        self._bulk_thread = BulkThread() if credential.is_member else None
         self._create_link = partial(
-            SocketLink, on_close=self._forget_link, bulk_threads=self._bulk_threads
+            SocketLink, on_close=self._forget_link, bulk_thread=self._bulk_thread
         )
         self._closed_byte_counts = (0, 0)
         self._member_names: dict[bytes, str] = {}
@@ -225,7 +222,7 @@ class Transport:
 
     async def open_circuit(self, address: str, request: CircuitRequest) -> socket.socket:
         """Prove membership to the relay at `address`, and return the socket that it forwards."""
-        connection = TlsConnection(await self._open_socket(address), self._batch_bytes)
+        connection = TlsConnection(await self._open_socket(address))
         try:
             context = self._get_context("relay", server_side=False)
             await connection.perform_handshake(context, "member")
@@ -256,7 +253,7 @@ class Transport:
             async with asyncio.timeout(timeout_s):
                 with await self._open_socket(address) as opened:
                     context = self._get_context("member", server_side=False)
-                    connection = TlsConnection(opened, self._batch_bytes)
+                    connection = TlsConnection(opened)
                     await connection.perform_handshake(context, notice + NOTICE_SUFFIX)
 
     async def probe_member(self, address: str, name: str, timeout_s: float) -> bool:
@@ -265,7 +262,7 @@ class Transport:
             async with asyncio.timeout(timeout_s):
                 with await self._open_socket(address) as opened:
                     context = self._get_context("member", server_side=False)
-                    connection = TlsConnection(opened, self._batch_bytes)
+                    connection = TlsConnection(opened)
                     certificate = await connection.perform_handshake(context, "member")
                     return self.get_member_name(certificate.der) == name
         return False
@@ -295,8 +292,8 @@ class Transport:
             task.cancel()
         for link in list(self._links):
             link.close()
-        if self._bulk_threads:
-            self._bulk_threads.close()
+        if self._bulk_thread:
+            self._bulk_thread.close()
 
     def _start_accepting(self, listener: socket.socket) -> None:
         task = start_task(self._accept_connections(listener))
@@ -384,7 +381,7 @@ class Transport:
             context = self._get_context("relay" if is_relay else role, server_side=False)
             opened = await open_socket()
             link.has_connected = True
-            connection = TlsConnection(opened, self._batch_bytes)
+            connection = TlsConnection(opened)
             certificate = await connection.perform_handshake(context, role)
             remote = link.remote if is_relay else self._authenticate_remote(certificate)
             if link.remote not in (remote, Identity(remote.role, "")):
@@ -432,7 +429,7 @@ class Transport:
     async def _accept_stream(
         self, plain_connection: socket.socket, host: str, relay_name: str | None = None
     ) -> None:
-        connection = TlsConnection(plain_connection, self._batch_bytes)
+        connection = TlsConnection(plain_connection)
         link, is_adopted = None, False
         source = host
         try:

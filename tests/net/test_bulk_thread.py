@@ -1,13 +1,18 @@
-"""A peer's payloads move on other threads than its event thread."""
+"""A peer's payloads move on another thread than its event thread."""
 
 import asyncio
+import contextlib
 import os
+import random
+import socket
 import threading
 import time
+from functools import partial
 
 import pytest
 
-from burstmesh.net.connection import TlsConnection
+from burstmesh.net import bulk_thread, openssl
+from burstmesh.net.connection import RECORD_BYTES, TlsConnection
 from burstmesh.net.frames import HEADER
 from burstmesh.net.streams import MAX_UNDELIVERED_BYTES
 from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
@@ -73,10 +78,7 @@ async def test_payloads_leave_by_priority_and_then_in_order():
 async def test_workers_start_no_thread():
     threads = set(threading.enumerate())
     await open_bulk_link(create_worker("a"), create_worker("a"), 0)
-    assert not {thread.name for thread in set(threading.enumerate()) - threads} & {
-        "send",
-        "receive",
-    }
+    assert "bulk" not in {thread.name for thread in set(threading.enumerate()) - threads}
 
 
 @run_on_loop
@@ -113,9 +115,64 @@ def test_exception_on_a_bulk_thread_is_fatal(monkeypatch):
     @run_on_loop
     async def send_payload():
         link = await open_bulk_link(Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), 1)
-        monkeypatch.setattr(TlsConnection, "write", lambda *_: 1 / 0)
+        monkeypatch.setattr(TlsConnection, "start_send", lambda *_: 1 / 0)
         link.send(Note(0), PAYLOAD)
         await asyncio.sleep(60)
 
     with pytest.raises(ZeroDivisionError):
         send_payload()
+
+
+@pytest.mark.parametrize("has_handle", [True, False])
+@run_on_loop
+async def test_payloads_of_any_size_cross_small_socket_buffers_both_ways(has_handle, monkeypatch):
+    """Each full or empty socket needs an edge, and each partial record a further call."""
+    if not has_handle:
+        monkeypatch.setattr(openssl, "find_handle", lambda session: 0)
+    a, b, generator = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), random.Random(1)
+    links = [await open_bulk_link(a, b, 3), b.opened[0]]
+    for stream in (stream for link in links for stream in link.streams.values()):
+        stream.connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
+    sizes = [count * RECORD_BYTES + extra for count in (1, 2, 4, 8, 63) for extra in range(-20, 20)]
+    expected = {index: PAYLOAD[:size] for index, size in enumerate(sizes)}
+    for index in generator.sample(list(expected), len(expected)):
+        for link in links:
+            link.send(Note(index), expected[index])
+    await wait_until(lambda: len(a.messages) == len(b.messages) == len(expected))
+    for node in (a, b):
+        assert {note.index: payload for note, payload in node.messages} == expected
+    await wait_until(lambda: not any(link.queued_bytes for link in links))
+    assert [link.sent_bytes for link in links] == [link.received_bytes for link in links[::-1]]
+
+
+@run_on_loop
+async def test_corrupt_record_closes_only_its_link():
+    a, b, c = (Node(CREDENTIALS[name]) for name in "abc")
+    bad_link, good_link = await open_bulk_link(a, b, 1), await open_bulk_link(c, b, 1)
+    bad_link.streams[1].connection.socket.send(b"\x17\x03\x03\x00\x20" + bytes(32))
+    await wait_until(lambda: b.closed)
+    assert "mac" in b.closed[0].close_reason.lower()
+    good_link.send(Note(1), PAYLOAD)
+    await wait_until(lambda: b.messages)
+    assert b.messages == [(Note(1), PAYLOAD)] and len(b.closed) == 1
+
+
+def test_ready_transfers_share_their_batches(monkeypatch):
+    batch_sizes, thread = [], bulk_thread.BulkThread()
+
+    @contextlib.contextmanager
+    def record_batch():
+        batch_sizes.append(0)
+        yield
+
+    def transfer(call_count):
+        for _ in range(call_count):
+            yield True
+            batch_sizes[-1] += 1
+            yield True
+
+    monkeypatch.setattr(bulk_thread, "batch_kernels", record_batch)
+    for call_count in (2, 0, 3, 1):
+        thread.add_transfer(partial(transfer, call_count))
+    thread.run_transfers()
+    assert batch_sizes == [3, 2, 1]
