@@ -147,11 +147,11 @@ async def test_payloads_of_any_size_cross_small_socket_buffers_both_ways(has_han
 
 @run_on_loop
 async def test_corrupt_record_closes_only_its_link():
-    a, b, c = (Node(CREDENTIALS[name]) for name in "abc")
-    bad_link, good_link = await open_bulk_link(a, b, 1), await open_bulk_link(c, b, 1)
+    a, b, worker = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), create_worker("b")
+    bad_link, good_link = await open_bulk_link(a, b, 1), await open_bulk_link(worker, b, 0)
     bad_link.streams[1].connection.socket.send(b"\x17\x03\x03\x00\x20" + bytes(32))
     await wait_until(lambda: b.closed)
-    assert "mac" in b.closed[0].close_reason.lower()
+    assert "BAD_RECORD_MAC" in b.closed[0].close_reason
     good_link.send(Note(1), PAYLOAD)
     await wait_until(lambda: b.messages)
     assert b.messages == [(Note(1), PAYLOAD)] and len(b.closed) == 1

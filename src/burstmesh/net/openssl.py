@@ -54,4 +54,6 @@ def retain_record_buffers(handle: int) -> None:
 
 
 def describe_error(code: int) -> str:
-    return f"TLS has failed: {(_library.ERR_reason_error_string(code) or b'%x' % code).decode()}"
+    """Return the reason as `ssl` spells it."""
+    reason: bytes = _library.ERR_reason_error_string(code) or b"%x" % code
+    return f"[SSL: {reason.decode().upper().replace(' ', '_')}]"
