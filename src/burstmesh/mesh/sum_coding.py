@@ -7,15 +7,13 @@ other planes. See journal/sum-coding.md.
 
 import struct
 
-import zstandard
-
 from burstmesh.errors import ProtocolError
 from burstmesh.kernels.selected import kernels
 from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import check_result
-from burstmesh.transfer.weight_coding import ENTROPY_PARAMETERS
+from burstmesh.transfer.weight_coding import compress_bytes, decompress_frame
 
 _HEADER = struct.Struct("<I")
 _PLANE_BYTES = BLOCK_SIZE // 8
@@ -28,8 +26,7 @@ def encode_sum(packed: Buffer, size: int) -> Buffer | None:
     if coded_count > 0:
         stop = size // BLOCK_SIZE + 2 * coded_count * _PLANE_BYTES
         # One call, since each one releases the GIL. A Huffman table for each part would save 1%.
-        compressor = zstandard.ZstdCompressor(compression_params=ENTROPY_PARAMETERS)
-        frame = compressor.compress(planes[:stop].data)
+        frame = compress_bytes(planes[:stop].data)
         if (start := stop - _HEADER.size - len(frame)) > 0:  # The other planes stay there.
             planes.data[start:stop] = _HEADER.pack(len(frame)) + frame
             return planes.data[start:]
@@ -42,12 +39,7 @@ def decode_sum(coded: Buffer, size: int) -> Buffer:
         raise ProtocolError(f"a coded sum of {len(coded)} bytes has no header")
     (frame_size,), body = _HEADER.unpack_from(coded), memoryview(coded)[_HEADER.size :]
     frame, other_planes = body[:frame_size], body[frame_size:]
-    try:
-        if not 0 <= zstandard.frame_content_size(frame) <= size:
-            raise ProtocolError(f"a coded sum is too large for {size} values")
-        coded_planes = zstandard.ZstdDecompressor().decompress(frame)
-    except zstandard.ZstdError as error:
-        raise ProtocolError(f"a coded sum is malformed: {error}") from None
+    coded_planes = decompress_frame(frame, size)
     packed = allocate_buffer(len(coded_planes) + len(other_planes))
     check_result(kernels.join_planes(packed, coded_planes, other_planes, size), size)
     return packed.data

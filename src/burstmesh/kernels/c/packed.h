@@ -301,35 +301,3 @@ INLINE void write_wide_block(Writer *writer, const int64_t values[BLOCK_SIZE]) {
 INLINE int64_t close_writer(const Writer *writer) {
     return writer->planes == writer->widths ? 0 : writer->planes - writer->start;
 }
-
-/* A weight delta (transfer/weight_coding.py) before compression: the low bytes of the biased
- * differences of 16-bit words, their high bytes, and the last byte of a buffer of odd size. */
-enum { DELTA_BIAS = 128 };
-typedef uint16_t Word16 __attribute__((aligned(1)));
-
-/* (planes, base, buffer) */
-KERNEL(split_delta, "Bbb") {
-    const int64_t size = arguments[0].size, count = size / 2;
-    REQUIRE(arguments[1].size == size && arguments[2].size == size);
-    uint8_t *restrict planes = arguments[0].data;
-    const Word16 *base = arguments[1].data, *words = arguments[2].data;
-    for (int64_t i = 0; i < count; i++) {
-        uint16_t difference = words[i] - base[i] + DELTA_BIAS;
-        planes[i] = difference;
-        planes[count + i] = difference >> 8;
-    }
-    memcpy(planes + 2 * count, words + count, size % 2);
-    RETURN(0);
-}
-
-/* (output, base, planes). `output` may be `base`. */
-KERNEL(join_delta, "Bbb") {
-    const int64_t size = arguments[0].size, count = size / 2;
-    REQUIRE(arguments[1].size == size && arguments[2].size == size);
-    const uint8_t *restrict planes = arguments[2].data;
-    Word16 *words = arguments[0].data;
-    if (arguments[1].data != words) memcpy(words, arguments[1].data, size);
-    for (int64_t i = 0; i < count; i++) words[i] += (planes[i] | planes[count + i] << 8) - DELTA_BIAS;
-    memcpy(words + count, planes + 2 * count, size % 2);
-    RETURN(0);
-}
