@@ -48,7 +48,7 @@ def summarize_counters(first: Counters, last: Counters, step_count: int) -> Figu
         "data_cpu_s_per_gb": data_s / (received_bytes + sent_bytes) * 1e9,
         "received_mb_per_step": received_bytes / step_count / 1e6,
         "sent_mb_per_step": sent_bytes / step_count / 1e6,
-        "context_switches_per_step": switch_counts.total() // step_count,
+        "context_switches_per_step": {g: n // step_count for g, n in switch_counts.most_common(8)},
         "page_faults_per_step": fault_count // step_count,
     }
 
