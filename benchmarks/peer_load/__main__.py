@@ -10,7 +10,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks.harness.accounting import get_peak_resident_bytes
-from benchmarks.harness.mesh import POLL_INTERVAL_S
 from benchmarks.harness.network import Host, Network
 from benchmarks.harness.report import Figures, Report, create_parser, parse_settings, run_scenario
 from benchmarks.harness.workloads import create_run
@@ -42,6 +41,7 @@ HOST_ROLES = (AGGREGATOR_ROLE, AGGREGATOR_ROLE, "", "")
 """With two aggregators, the pool holds two steps."""
 FIRST_PORT = 7000
 STEP_TIMEOUT_S = 150
+POLL_INTERVAL_S = 0.1
 MIN_RATES_MB_PER_S = {0: 115, 55: 70}
 """During a pass, by the stolen percentage."""
 
@@ -98,6 +98,7 @@ def measure_peer(arguments: argparse.Namespace, run: RunConfig, stolen_percent: 
     directory = arguments.directory / "peer-load"
     peer_directory = directory / NAMES[0]
     first_step, last_step = arguments.warmup_steps, arguments.warmup_steps + arguments.steps
+    steps = range(first_step + 1, last_step + 1)
     with Network() as network, Processes(directory) as processes:
         os.sched_setaffinity(0, other_cores)
         processes.callback(os.sched_setaffinity, 0, cores)
@@ -120,6 +121,7 @@ def measure_peer(arguments: argparse.Namespace, run: RunConfig, stolen_percent: 
             address = f"{peer_host.address}:{FIRST_PORT}"
             environment = build_worker_environment(address, token, f"host-{index}")
             environment |= {ROLE_VARIABLE: role, "BURSTMESH_HOST": "host"}
+            environment["BURSTMESH_CPU_SET"] = f"host:{len(other_cores)}"
             processes.start_module("worker", environment=environment, **placement)
 
         reader, summaries, samples = StepReader(peer_directory), [], []
@@ -131,7 +133,7 @@ def measure_peer(arguments: argparse.Namespace, run: RunConfig, stolen_percent: 
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"step {len(summaries) + 1} was not committed")
                 time.sleep(POLL_INTERVAL_S)
-                samples.append((time.time(), peer_host.namespace.get_byte_counts()[0]))
+                samples.append(read_counters(pid, peer_host.namespace.get_byte_counts()))
                 for summary in reader.read_new_steps():
                     summaries.append(summary)
                     deadline = time.monotonic() + STEP_TIMEOUT_S
@@ -141,20 +143,18 @@ def measure_peer(arguments: argparse.Namespace, run: RunConfig, stolen_percent: 
             processes.start_module("stolen_time", core, stolen_percent / 100, cores=[core])
         wait_for_commit(first_step)
         print(f"measuring process {pid}", flush=True)
-        first = read_counters(pid, peer_host.namespace.get_byte_counts())
+        del samples[:-1]
         wait_for_commit(last_step)
-        last = read_counters(pid, peer_host.namespace.get_byte_counts())
         peak_bytes = get_peak_resident_bytes(pid)
         while True:  # The timeline of an open step is written at intervals.
+            processes.check_children()
             try:
-                passes = summarize_passes(peer_directory, range(first_step, last_step), samples)
+                passes = summarize_passes(peer_directory, steps, samples)
                 break
             except (KeyError, InputError):
-                time.sleep(0.5)
-    duration_s = summaries[last_step - 1].committed_at - summaries[first_step - 1].committed_at
+                time.sleep(POLL_INTERVAL_S)
     return {
-        "step_s": duration_s / arguments.steps,
-        **summarize_counters(first, last, arguments.steps),
+        **summarize_counters(samples[0], samples[-1], arguments.steps),
         **passes,
         "peak_gb": peak_bytes / 1e9,
         "checksum": summaries[last_step - 1].checksum,

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import os
 import signal
 import threading
 import time
@@ -20,6 +21,10 @@ EventListener: TypeAlias = Callable[[str, int, dict[str, Any]], None]
 
 SHUTDOWN_TIMEOUT_S = 5.0
 """How long `run_process` waits for the main coroutine's clean-up."""
+OPTIMIZER_QUEUES = ("state-", "direction-")
+OPTIMIZER_NICENESS = int(os.environ.get("NICE", 10))
+"""Other labs wait for a peer's transfers, so those go first. With a higher value, an optimizer
+thread that is preempted while it holds the GIL stalls them (journal/peer-data-path.md)."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
 
 
@@ -111,6 +116,9 @@ class AsyncioRuntime:
 
     def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
         self._cpu_clock_ids.append(time.pthread_getcpuclockid(threading.get_ident()))
+        if threading.current_thread().name.startswith(OPTIMIZER_QUEUES):
+            with contextlib.suppress(OSError):  # A sandbox may refuse it.
+                os.nice(OPTIMIZER_NICENESS)  # On Linux, it applies to the calling thread.
         while (job := jobs.get()) and not self._is_stopped:
             job()
             del job  # An idle thread must not keep the last job's buffers alive.
