@@ -1,4 +1,5 @@
 import asyncio
+import os
 import signal
 import subprocess
 import sys
@@ -8,7 +9,7 @@ from functools import partial
 import pytest
 import uvloop
 
-from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.net.runtime import OPTIMIZER_NICENESS, AsyncioRuntime, run_process
 from tests.support.links import wait_until
 
 BLOCKED_PROCESS = """
@@ -100,3 +101,17 @@ def test_signal_during_the_shutdown_discards_the_result():
 def test_sigterm_before_the_event_loop_closes_cancels_an_upgrade():
     command = [sys.executable, "-c", SIGNAL_BEFORE_LOOP_CLOSES]
     assert subprocess.check_output(command, text=True) == "None\n"
+
+
+def test_only_the_optimizer_threads_have_a_lower_priority():
+    async def read_niceness(runtime):
+        results = asyncio.Queue()
+        for queue in ("state-0", "direction-3", "deltas-0"):
+            runtime.submit(queue, lambda queue=queue: (queue, os.nice(0)), results.put_nowait)
+        return dict([await results.get() for _ in range(3)])
+
+    niceness = os.nice(0)
+    lowered = min(19, niceness + OPTIMIZER_NICENESS)
+    expected = {"state-0": lowered, "direction-3": lowered, "deltas-0": niceness}
+    assert run_process(read_niceness) == expected
+    assert os.nice(0) == niceness

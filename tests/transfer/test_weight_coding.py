@@ -1,9 +1,11 @@
 import ml_dtypes
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import assume, given
 from hypothesis import strategies as st
 
+from burstmesh.kernels.isa import get_supported_isas, load_kernels
+from burstmesh.training import batches
 from burstmesh.transfer import weight_coding
 from burstmesh.transfer.weight_coding import apply_delta, compute_digest
 
@@ -44,3 +46,26 @@ def test_an_update_of_one_percent_takes_under_five_bits_a_value():
 )
 def test_a_malformed_delta_leaves_the_base_unchanged(delta):
     assert apply_in_place(BASE, delta) == BASE
+
+
+@pytest.mark.parametrize("isa", get_supported_isas())
+@pytest.mark.parametrize("size", [1, 255, 256, 257, 1 << 17])
+def test_every_difference_is_restored_by_every_instruction_set(isa, size, monkeypatch):
+    base = np.random.default_rng(0).integers(0, 1 << 16, 1 << 16, np.uint16)
+    differences = np.random.default_rng(1).permutation(1 << 16).astype(np.uint16)
+    base, buffer = base.tobytes()[:size], (base + differences).tobytes()[:size]
+    delta = encode_delta(base, buffer)
+    monkeypatch.setattr(weight_coding, "kernels", load_kernels(isa))
+    assert apply_in_place(base, delta) == buffer
+    monkeypatch.setattr(batches, "kernels", load_kernels(isa))
+    assert encode_delta(base, buffer) == delta
+
+
+@given(st.integers(0, 999), st.binary(max_size=3))
+def test_a_delta_with_missing_or_further_escapes_leaves_the_base_unchanged(length, suffix):
+    base, buffer = BASE[:512], BASE[512:1024]
+    split = weight_coding.decompress_frame(encode_delta(base, buffer), 1000)
+    body, size_field = split[:-8], split[-8:]
+    assume(length < len(body) or suffix)
+    changed = (body[:length] if length < len(body) else body + suffix) + size_field
+    assert apply_in_place(base, weight_coding.compress_bytes(changed)) == base

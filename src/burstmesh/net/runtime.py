@@ -22,7 +22,7 @@ EventListener: TypeAlias = Callable[[str, int, dict[str, Any]], None]
 SHUTDOWN_TIMEOUT_S = 5.0
 """How long `run_process` waits for the main coroutine's clean-up."""
 OPTIMIZER_QUEUES = ("state-", "direction-")
-OPTIMIZER_NICENESS = int(os.environ.get("NICE", 10))
+OPTIMIZER_NICENESS = 10
 """Other labs wait for a peer's transfers, so those go first. With a higher value, an optimizer
 thread that is preempted while it holds the GIL stalls them (journal/peer-data-path.md)."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.

@@ -79,4 +79,4 @@ def apply_delta(base: Buffer, delta: Buffer, output: memoryview) -> None:
 
 
 def _get_max_split_bytes(buffer_bytes: int) -> int:
-    return 7 * (buffer_bytes // 4 + 64)
+    return 7 * (buffer_bytes // 4 + 64) + 8

@@ -2,7 +2,8 @@
  *
  * Each difference of two 16-bit words has a nibble. One beyond +-7 also has a byte, and one beyond
  * +-127 also a word. A nibble or byte of 0 is the escape to the next size. The buffer is padded to
- * blocks of 128 words, whose words i and i + 64 share a byte. All nibbles come first, then all bytes.
+ * blocks of 128 words, whose words i and i + 64 share a byte. All nibbles come first, then all bytes,
+ * all words, and the buffer's size in 8 bytes.
  */
 enum { DELTA_BLOCK_WORDS = 128, DELTA_BLOCK_BYTES = 2 * DELTA_BLOCK_WORDS, NIBBLE_BIAS = 8, BYTE_BIAS = 128 };
 typedef uint16_t Word16 __attribute__((aligned(1)));
@@ -28,11 +29,11 @@ INLINE uint8_t get_nibble(uint16_t difference) {
     return difference < 16 ? difference : 0;
 }
 
-/* (delta size, delta, base, buffer). A delta has at most 7 bytes for each byte of nibbles. */
+/* (delta size, delta, base, buffer). A byte of nibbles has up to 6 of escapes. */
 KERNEL(split_delta, "LBbb") {
     const int64_t size = arguments[2].size, nibble_bytes = count_nibble_bytes(size);
-    REQUIRE(arguments[0].size == 1 && arguments[3].size == size && arguments[1].size >= 7 * nibble_bytes);
-    uint8_t *restrict nibbles = arguments[1].data, *restrict bytes = nibbles + nibble_bytes;
+    REQUIRE(arguments[0].size == 1 && arguments[3].size == size && arguments[1].size >= 7 * nibble_bytes + 8);
+    uint8_t *restrict nibbles = arguments[1].data, *bytes = nibbles + nibble_bytes;
     Word16 *first_word = (Word16 *)(nibbles + 3 * nibble_bytes), *words = first_word;
     for (int64_t start = 0; start < size; start += DELTA_BLOCK_BYTES, nibbles += 64) {
         uint16_t padded[2][DELTA_BLOCK_WORDS], differences[DELTA_BLOCK_WORDS];
@@ -52,18 +53,20 @@ KERNEL(split_delta, "LBbb") {
             }
     }
     memmove(bytes, first_word, 2 * (words - first_word));
-    *(int64_t *)arguments[0].data = bytes - (uint8_t *)arguments[1].data + 2 * (words - first_word);
+    memcpy(bytes += 2 * (words - first_word), &size, 8);
+    *(int64_t *)arguments[0].data = bytes + 8 - (uint8_t *)arguments[1].data;
     RETURN(0);
 }
 
 /* (output, base, delta). `output` may be `base`. A delta of another size writes nothing. */
 KERNEL(join_delta, "Bbb") {
     const int64_t size = arguments[0].size, nibble_bytes = count_nibble_bytes(size);
-    const int64_t delta_size = arguments[2].size;
+    const int64_t delta_size = arguments[2].size - 8;
     REQUIRE(arguments[1].size == size);
+    if (delta_size < nibble_bytes || memcmp(arguments[2].data + delta_size, &size, 8)) RETURN(-1);
     const uint8_t *nibbles = arguments[2].data, *bytes = nibbles + nibble_bytes;
     int64_t byte_count = 0, word_count = 0;
-    for (int64_t i = 0; i < MIN(nibble_bytes, delta_size); i++)
+    for (int64_t i = 0; i < nibble_bytes; i++)
         byte_count += (uint8_t)(!(nibbles[i] & 15) + !(nibbles[i] >> 4));
     if (nibble_bytes + byte_count > delta_size) RETURN(-1);
     for (int64_t i = 0; i < byte_count; i++) word_count += !bytes[i];
