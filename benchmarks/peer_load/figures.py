@@ -1,6 +1,7 @@
 """The peer's counters, as the kernel reports them, and the figures that follow from them."""
 
 import contextlib
+import os
 import statistics
 import time
 from collections import Counter
@@ -18,9 +19,10 @@ NON_DATA_GROUPS = (*OPTIMIZER_GROUPS, "canary", "pool_load")
 
 class Counters(NamedTuple):
     unix_time: float
+    is_optimizing: bool
+    """One of the optimizer's threads is running, or waits for a core."""
     cpu_s: Counter[str]
-    """By thread group, like the next two."""
-    runnable_s: Counter[str]
+    """By thread group, like `switch_counts`."""
     switch_counts: Counter[str]
     page_fault_count: int
     received_bytes: int
@@ -28,21 +30,25 @@ class Counters(NamedTuple):
 
 
 def read_counters(pid: int, byte_counts: tuple[int, int]) -> Counters:
-    cpu_s, runnable_s, switch_counts = Counter(), Counter(), Counter()
+    cpu_s, switch_counts, is_optimizing = Counter(), Counter(), False
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name = (task / "comm").read_text().strip().rstrip("-0123456789")
             group = "event" if task.name == str(pid) else name
-            cpu_ns, wait_ns, switch_count = map(int, (task / "schedstat").read_text().split())
+            cpu_ns, _, switch_count = map(int, (task / "schedstat").read_text().split())
             cpu_s[group] += cpu_ns / 1e9
-            runnable_s[group] += (cpu_ns + wait_ns) / 1e9
+            if group in OPTIMIZER_GROUPS:
+                is_optimizing |= (task / "stat").read_text().rpartition(")")[2].split()[0] == "R"
             switch_counts[group] += switch_count
-    page_fault_count = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[7])
-    return Counters(time.time(), cpu_s, runnable_s, switch_counts, page_fault_count, *byte_counts)
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    page_fault_count, tick_count = int(fields[7]), int(fields[11]) + int(fields[12])
+    # Only the optimizer has temporary threads.
+    cpu_s["direction"] += tick_count / os.sysconf("SC_CLK_TCK") - cpu_s.total()
+    return Counters(time.time(), is_optimizing, cpu_s, switch_counts, page_fault_count, *byte_counts)
 
 
 def summarize_counters(first: Counters, last: Counters, step_count: int) -> Figures:
-    duration_s, cpu_s, _, switch_counts, fault_count, received_bytes, sent_bytes = (
+    duration_s, _, cpu_s, switch_counts, fault_count, received_bytes, sent_bytes = (
         after - before for before, after in zip(first, last, strict=True)
     )
     data_s = sum(seconds for group, seconds in cpu_s.items() if group not in NON_DATA_GROUPS)
@@ -67,13 +73,9 @@ def summarize_passes(peer_directory: Path, steps: range, samples: list[Counters]
     exchanges = [(t["gather"].unix_time, t["gradient_complete"].unix_time) for t in timelines]
     overlap_s = received_bytes = 0
     for first, last in pairwise(samples):
-        interval_s, runnable_s = (
-            last.unix_time - first.unix_time,
-            last.runnable_s - first.runnable_s,
-        )
-        is_optimizing = sum(runnable_s[group] for group in OPTIMIZER_GROUPS) >= interval_s
-        if is_optimizing and any(start <= first.unix_time < stop for start, stop in exchanges):
-            overlap_s += interval_s
+        is_arriving = any(start <= first.unix_time < stop for start, stop in exchanges)
+        if is_arriving and first.is_optimizing:
+            overlap_s += last.unix_time - first.unix_time
             received_bytes += last.received_bytes - first.received_bytes
     durations_s = [timeline["optimizer"].fields["duration_s"] for timeline in timelines[:-1]]
     return {

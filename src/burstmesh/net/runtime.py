@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ctypes
-import os
 import signal
 import threading
 import time
@@ -14,6 +13,7 @@ from typing import Any, NoReturn, TypeAlias
 
 import uvloop
 
+from burstmesh.kernels.selected import kernels
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.runtime import ResultT, Timer
 
@@ -117,8 +117,7 @@ class AsyncioRuntime:
     def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
         self._cpu_clock_ids.append(time.pthread_getcpuclockid(threading.get_ident()))
         if threading.current_thread().name.startswith(OPTIMIZER_QUEUES):
-            with contextlib.suppress(OSError):  # A sandbox may refuse it.
-                os.nice(OPTIMIZER_NICENESS)  # On Linux, it applies to the calling thread.
+            kernels.set_background_niceness(OPTIMIZER_NICENESS)
         while (job := jobs.get()) and not self._is_stopped:
             job()
             del job  # An idle thread must not keep the last job's buffers alive.

@@ -24,13 +24,16 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <ctype.h>
+#include <pthread.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { MAX_KERNELS = 64 };
 /* A kernel with fewer bytes of buffers takes less time than another wait for the GIL can. */
 enum { MIN_BYTES_WITHOUT_GIL = 1 << 16 };
+enum { MIN_BACKGROUND_BYTES = 1 << 25 };
 
 typedef struct {
     int64_t rows, columns, stride; /* The stride between rows is in bytes. */
@@ -141,6 +144,30 @@ static void free_call(Call *call) {
     PyMem_Free(call);
 }
 
+typedef struct {
+    Call *calls;
+    int niceness; /* What the executing thread adds to its own. */
+    Result result;
+    const char *name;
+} Execution;
+
+static void *execute_calls(void *argument) {
+    Execution *execution = argument;
+    Result *result = &execution->result;
+    if (execution->niceness && nice(execution->niceness)) {} /* A sandbox may refuse it. */
+    uint64_t previous_mode = swap_float_mode(DEFAULT_FLOAT_MODE);
+    for (Call *call = execution->calls; call && !result->failed_condition && !(result->value < 0); call = call->next) {
+        Kernel *volatile kernel = call->kernel; /* Inlining could move arithmetic past the swap. */
+        *result = kernel(call->arguments), execution->name = call->name;
+    }
+    swap_float_mode(previous_mode);
+    return NULL;
+}
+
+/* If not 0, this thread's long batches run on a temporary thread with that much more niceness.
+ * A thread cannot regain its priority, and one of low priority must never wait for or hold the GIL. */
+static _Thread_local int background_niceness;
+
 /* Runs and frees the list `calls`. Returns the last result, or the first one that is negative. */
 __attribute__((noinline)) static PyObject *run_calls(Call *calls) {
     Py_ssize_t byte_count = 0;
@@ -149,15 +176,15 @@ __attribute__((noinline)) static PyObject *run_calls(Call *calls) {
         for (Py_ssize_t index = 0; index < call->view_count; index++)
             byte_count += call->views[index].len;
     }
-    Result result = {0};
-    const char *name = NULL;
+    Execution execution = {calls, byte_count < MIN_BACKGROUND_BYTES ? 0 : background_niceness};
     PyThreadState *thread_state = byte_count < MIN_BYTES_WITHOUT_GIL ? NULL : PyEval_SaveThread();
-    uint64_t previous_mode = swap_float_mode(DEFAULT_FLOAT_MODE);
-    for (Call *call = calls; call && !result.failed_condition && !(result.value < 0); call = call->next) {
-        Kernel *volatile kernel = call->kernel; /* Inlining could move arithmetic past the swap. */
-        result = kernel(call->arguments), name = call->name;
-    }
-    swap_float_mode(previous_mode);
+    pthread_t thread;
+    if (execution.niceness && !pthread_create(&thread, NULL, execute_calls, &execution))
+        pthread_join(thread, NULL);
+    else
+        execution.niceness = 0, execute_calls(&execution);
+    const Result result = execution.result;
+    const char *name = execution.name;
     if (thread_state) PyEval_RestoreThread(thread_state);
     for (Call *next; calls; calls = next) next = calls->next, free_call(calls);
     if (!result.failed_condition) return PyFloat_FromDouble(result.value);
@@ -208,6 +235,11 @@ static PyObject *finish_batch(PyObject *module, PyObject *unused) {
     Call *calls = batch_calls;
     batch_calls = NULL, batch_end = NULL;
     return run_calls(calls);
+}
+
+KERNEL(set_background_niceness, "i") {
+    background_niceness = arguments[0].integer;
+    RETURN(0);
 }
 
 /* Like bytes(buffer), but without the GIL during a large copy and its page faults. */
