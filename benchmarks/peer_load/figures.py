@@ -44,7 +44,9 @@ def read_counters(pid: int, byte_counts: tuple[int, int]) -> Counters:
     page_fault_count, tick_count = int(fields[7]), int(fields[11]) + int(fields[12])
     # Only the optimizer has temporary threads.
     cpu_s["direction"] += tick_count / os.sysconf("SC_CLK_TCK") - cpu_s.total()
-    return Counters(time.time(), is_optimizing, cpu_s, switch_counts, page_fault_count, *byte_counts)
+    return Counters(
+        time.time(), is_optimizing, cpu_s, switch_counts, page_fault_count, *byte_counts
+    )
 
 
 def summarize_counters(first: Counters, last: Counters, step_count: int) -> Figures:
@@ -70,7 +72,7 @@ def summarize_passes(peer_directory: Path, steps: range, samples: list[Counters]
         {event.name: event for event in reversed(read_timeline(peer_directory, step))}
         for step in range(steps.start, steps.stop + 1)
     ]
-    exchanges = [(t["gather"].unix_time, t["gradient_complete"].unix_time) for t in timelines]
+    exchanges = [(t["scatter"].unix_time, t["gradient_complete"].unix_time) for t in timelines]
     overlap_s = received_bytes = 0
     for first, last in pairwise(samples):
         is_arriving = any(start <= first.unix_time < stop for start, stop in exchanges)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import select
 import socket
 import threading
 import time
@@ -176,3 +177,26 @@ def test_ready_transfers_share_their_batches(monkeypatch):
         thread.add_transfer(partial(transfer, call_count))
     thread.run_transfers()
     assert batch_sizes == [3, 2, 1]
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+@run_on_loop
+async def test_frames_that_were_read_ahead_arrive_before_the_error(is_corrupt):
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    sender, receiver = (await a.connect(b)).streams[0], b.opened[0].streams[0]
+    for stream in (sender, receiver):
+        stream.reader.stop_reading()
+    sender.connection.write(data := PAYLOAD[:28_000])
+    assert not sender.connection.unsent_bytes
+    if is_corrupt:
+        sender.connection.socket.send(b"\x17\x03\x03\x00\x20" + bytes(32))
+    sender.connection.socket.shutdown(socket.SHUT_WR)
+    poller = select.poll()
+    poller.register(receiver.connection.socket, select.POLLRDHUP)
+    assert poller.poll(60_000)
+    received, buffer = b"", memoryview(bytearray(7000))
+    with pytest.raises(OSError, match="BAD_RECORD_MAC" if is_corrupt else "closed by the remote"):
+        while True:
+            receiver.connection.start_receive(buffer, 1 << 20)
+            received += buffer[: receiver.connection.finish_receive(buffer)]
+    assert received == data

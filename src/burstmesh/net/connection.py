@@ -9,6 +9,8 @@ import threading
 from array import array
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from burstmesh.kernels.selected import kernels
 from burstmesh.net import openssl, sockets
 from burstmesh.net.credential import Revocations
@@ -23,6 +25,7 @@ RECORD_BYTES = 1 << 14
 _MIN_LOW_WATER_BYTES = 1 << 16
 """Below this, changing SO_RCVLOWAT costs more than the wake-ups that it saves."""
 
+_EMPTY = np.empty(0, np.uint8)
 _thread_state = threading.local()
 
 
@@ -78,7 +81,9 @@ class Connection:
     def __init__(self, plain_socket: socket.socket, received_data: bytes = b"") -> None:
         self.socket = plain_socket
         self._unsent: list[Buffer] = []
-        self._received_data = received_data
+        self.received_data: Buffer = received_data
+        """It precedes the socket's, and takes no kernel call."""
+        self._read_ahead = _EMPTY
         self._handle = 0
         """The `SSL *` with which the kernels encrypt and decrypt, if they do."""
         self._sending, self._receiving = array("q", [0, 0, 0]), array("q", [0, 0, 0])
@@ -123,7 +128,7 @@ class Connection:
     @property
     def is_drained(self) -> bool:
         """Whether the latest receive has emptied the socket."""
-        return bool(self._receiving[1])
+        return self._receiving[1] == errno.EAGAIN
 
     def start_send(self) -> None:
         head, payload, *_ = *self._unsent, b"", b""
@@ -137,16 +142,26 @@ class Connection:
         if count:
             unsent[0] = memoryview(unsent[0])[count:]
 
-    def start_receive(self, buffer: memoryview) -> None:
-        if data := self._received_data[: len(buffer)]:
-            buffer[: len(data)], self._received_data = data, self._received_data[len(data) :]
-            self._receiving = array("q", [len(data), 0, 0])
-        else:
-            kernels.receive_bytes(*self._list_arguments(self._receiving, len(buffer)), buffer)
+    def start_receive(self, buffer: memoryview, read_ahead_bytes: int = 0) -> None:
+        """Once `buffer` is full, up to `read_ahead_bytes` go to `received_data`."""
+        if not self.received_data and self._receiving[1] in (0, errno.EAGAIN):
+            self._read_ahead = np.empty(read_ahead_bytes, np.uint8) if read_ahead_bytes else _EMPTY
+            arguments = self._list_arguments(self._receiving, len(buffer))
+            kernels.receive_bytes(*arguments, buffer, self._read_ahead)
 
     def finish_receive(self, buffer: memoryview) -> int:
-        """Return the number of bytes that are now at the start of `buffer`."""
-        return _check_transfer(self._receiving)
+        """Return the number of bytes now at the start of `buffer`. An error follows all bytes."""
+        if data := self.received_data[: len(buffer)]:
+            if self.is_drained:  # More may have arrived since.
+                self._receiving[1] = 0
+            buffer[: len(data)] = data
+            self.received_data = self.received_data[len(data) :] or b""
+            return len(data)
+        count, self._receiving[0] = self._receiving[0], 0
+        if count > len(buffer):
+            self.received_data = self._read_ahead.data[: count - len(buffer)]
+        self._read_ahead = _EMPTY
+        return min(count, len(buffer)) or _check_transfer(self._receiving)
 
     def receive_into(self, buffer: memoryview) -> int:
         self.start_receive(buffer)
@@ -232,9 +247,9 @@ class TlsConnection(Connection):
                 super().queue_parts(self._outgoing.read())
         super().queue_parts(self._outgoing.read())
 
-    def start_receive(self, buffer: memoryview) -> None:
+    def start_receive(self, buffer: memoryview, read_ahead_bytes: int = 0) -> None:
         if self._handle:
-            super().start_receive(buffer)
+            super().start_receive(buffer, read_ahead_bytes)
 
     def finish_receive(self, buffer: memoryview) -> int:
         if self._handle:
@@ -256,11 +271,8 @@ class TlsConnection(Connection):
         return count
 
     def _receive_ciphertext(self) -> None:
-        """The records before a close may complete a message, so its error waits for them."""
         super().start_receive(scratch := _get_scratch(BATCH_BYTES))
-        if count := self._receiving[0]:
-            self._receiving[1] = 0
-        self._incoming.write(scratch[: count or _check_transfer(self._receiving)])
+        self._incoming.write(scratch[: super().finish_receive(scratch)])
 
     def _set_low_water_mark(self, expected_bytes: int) -> None:
         """Make the socket readable only when a batch of the `expected_bytes` has arrived."""

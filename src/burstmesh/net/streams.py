@@ -11,10 +11,15 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, Protocol
 
 from burstmesh.errors import ProtocolError
-from burstmesh.memory import RETRY_DELAY_S, is_receiving_paused, was_receiving_paused
+from burstmesh.memory import (
+    RETRY_DELAY_S,
+    has_spill_files,
+    is_receiving_paused,
+    was_receiving_paused,
+)
 from burstmesh.net import sockets
 from burstmesh.net.bulk_thread import BulkThread, Transfer
-from burstmesh.net.connection import RECORD_BYTES, Connection, TlsConnection
+from burstmesh.net.connection import BATCH_BYTES, RECORD_BYTES, Connection, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
 from burstmesh.runtime import Buffer, Priority
 
@@ -22,6 +27,8 @@ TURN_BYTES = 1 << 20
 """What one stream may read or write before its loop serves the others."""
 MIN_READ_COST_BYTES = 1 << 10
 """What a smaller read or frame is charged, so that limits on bytes also bound messages."""
+READ_AHEAD_BYTES = 1 << 21
+"""Without this, a stream with a backlog would get one frame for each wait for the GIL."""
 MAX_UNDELIVERED_BYTES = 1 << 22
 """A reader pauses when this much of its stream waits for the event thread."""
 
@@ -114,7 +121,7 @@ class FrameReader(_Direction):
         """If so, it pauses while neither the memory budget nor the disk has room."""
         self._parser = parser
         self._is_reading = False
-        self._frame_count = 0
+        self._frame_count = self._read_ahead_bytes = 0
         self._delivered_position = 0
         """Only the event thread changes this."""
 
@@ -142,9 +149,10 @@ class FrameReader(_Direction):
                 self._call_link(self._link.loop.call_later, RETRY_DELAY_S, self._resume_reading)
                 return
             buffer = parser.get_buffer()[:TURN_BYTES]
-            if is_long := len(buffer) >= RECORD_BYTES:
+            is_copy = bool(connection.received_data)
+            if is_long := len(buffer) >= RECORD_BYTES and not is_copy:
                 yield True
-            connection.start_receive(buffer)
+            connection.start_receive(buffer, self._read_ahead_bytes if is_long else 0)
             if is_long:
                 yield True
             try:
@@ -153,8 +161,16 @@ class FrameReader(_Direction):
                 self.stop_reading()
                 self._call_link(self._link.handle_error, error)
                 return
+            if is_long and self.loop is not self._link.loop:
+                # The copy from that buffer holds the GIL, so it must not touch a spill file.
+                has_backlog = count > BATCH_BYTES and (
+                    connection.received_data or not connection.is_drained
+                )
+                self._read_ahead_bytes = (
+                    READ_AHEAD_BYTES if has_backlog and not has_spill_files() else 0
+                )
             self.byte_count += count
-            budget -= max(count, MIN_READ_COST_BYTES)
+            budget -= MIN_READ_COST_BYTES if is_copy else max(count, MIN_READ_COST_BYTES)
             if frame:
                 self._frame_count += 1
                 position = self.byte_count + self._frame_count * MIN_READ_COST_BYTES

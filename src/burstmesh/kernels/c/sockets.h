@@ -50,18 +50,19 @@ static void store_tls_error(Transfer *transfer, const OpenSsl *openssl) {
     openssl->ERR_clear_error();
 }
 
-/* (..., buffer). It also returns early if the records hold little data, as key updates do. */
-KERNEL(receive_bytes, "LbiiBB") {
+/* (..., buffer, next buffer). It returns early if the records hold little data, as key updates do. */
+KERNEL(receive_bytes, "LbiiBBB") {
     PARSE_CONNECTION();
-    char *buffer = arguments[5].data;
-    const int64_t size = MIN(arguments[5].size, MAX_TRANSFER_BYTES);
+    const int64_t first_size = arguments[5].size, size = first_size + arguments[6].size;
     for (int64_t budget = 2 * size + scratch_size; !transfer->error_number && budget > 0;) {
         int64_t start = transfer->byte_count, count;
         if (start == size) break;
+        char *output = start < first_size ? arguments[5].data + start : arguments[6].data + (start - first_size);
+        const int space = MIN((start < first_size ? first_size : size) - start, MAX_TRANSFER_BYTES);
         if (!session) {
-            count = recv(descriptor, buffer + start, size - start, MSG_DONTWAIT);
+            count = recv(descriptor, output, space, MSG_DONTWAIT);
             transfer->byte_count += check_socket_result(transfer, count);
-        } else if ((count = openssl->SSL_read(session, buffer + start, size - start)) > 0) {
+        } else if ((count = openssl->SSL_read(session, output, space)) > 0) {
             transfer->byte_count += count;
         } else if (openssl->SSL_want(session) != SSL_READING) {
             store_tls_error(transfer, openssl);
