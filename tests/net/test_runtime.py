@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import signal
 import subprocess
@@ -9,7 +10,11 @@ from functools import partial
 import pytest
 import uvloop
 
+from burstmesh.errors import ProtocolError
+from burstmesh.kernels.selected import kernels
 from burstmesh.net.runtime import OPTIMIZER_NICENESS, AsyncioRuntime, run_process
+from burstmesh.training.batches import batch_kernels, compute_hashes
+from burstmesh.training.record import hash_bytes
 from tests.support.links import wait_until
 
 BLOCKED_PROCESS = """
@@ -103,15 +108,31 @@ def test_sigterm_before_the_event_loop_closes_cancels_an_upgrade():
     assert subprocess.check_output(command, text=True) == "None\n"
 
 
-def test_only_the_optimizer_threads_have_a_lower_priority():
-    async def read_niceness(runtime):
-        results = asyncio.Queue()
-        for queue in ("state-0", "direction-3", "deltas-0"):
-            runtime.submit(queue, lambda queue=queue: (queue, os.nice(0)), results.put_nowait)
-        return dict([await results.get() for _ in range(3)])
+def list_thread_priorities():
+    priorities = set()
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):
+            priorities.add(os.getpriority(os.PRIO_PROCESS, int(thread_id)))
+    return priorities
 
-    niceness = os.nice(0)
-    lowered = min(19, niceness + OPTIMIZER_NICENESS)
-    expected = {"state-0": lowered, "direction-3": lowered, "deltas-0": niceness}
-    assert run_process(read_niceness) == expected
-    assert os.nice(0) == niceness
+
+def test_a_long_batch_of_the_optimizer_has_a_lower_priority_than_its_thread():
+    data, is_seen, niceness = bytes(1 << 25), threading.Event(), os.nice(0)
+
+    def hash_until_seen():
+        while True:
+            assert compute_hashes([[data]]) == [hash_bytes(data)]
+            if is_seen.is_set():
+                break
+        with pytest.raises(ProtocolError), batch_kernels():
+            kernels.check_packed(data, 64)
+        return os.nice(0)
+
+    async def observe_job(runtime):
+        results = asyncio.Queue()
+        runtime.submit("direction-3", hash_until_seen, results.put_nowait)
+        await wait_until(lambda: min(19, niceness + OPTIMIZER_NICENESS) in list_thread_priorities())
+        is_seen.set()
+        return await results.get()
+
+    assert run_process(observe_job) == niceness

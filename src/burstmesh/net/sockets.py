@@ -34,7 +34,7 @@ NEXT_ADDRESS_DELAY_S = 0.5
 """After this, a host's next address is tried beside the earlier ones, which may be filtered."""
 
 _SIOCGIFADDR = 0x8915
-_MAX_RENO_RTT_S = 0.02
+_MAX_RENO_RTT_S, _MIN_BBR_RTT_S = 0.02, 0.005
 _CONGESTION_NAME_BYTES = 16
 _TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
 """From Linux's headers. A Python built against old ones, as conda-forge's is, lacks the names."""
@@ -43,6 +43,10 @@ _TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
 _TCP_INFO = struct.Struct("=68xI")
 # The same, up to tcpi_bytes_received.
 _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
+# The same, up to tcpi_min_rtt in microseconds.
+_TCP_MIN_RTT_INFO = struct.Struct("=148xI")
+# Its tcpi_unacked, tcpi_rtt, tcpi_snd_ssthresh, tcpi_snd_cwnd and tcpi_min_rtt.
+_TCP_WINDOW_INFO = struct.Struct("=24xI40xI4xII64xI")
 # Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
 _INTERFACE_ADDRESS = struct.Struct("=16s4x4s16x")
 # Linux's struct ucred: the process, user and group ids.
@@ -222,10 +226,37 @@ def avoid_bbr(connection: socket.socket) -> None:
                 connection.setsockopt(*option, name)
 
 
-def set_tuning_option(connection: socket.socket, level: int, option: int, value: int) -> None:
+def select_congestion_control(connection: socket.socket) -> None:
+    """For a connection between labs. See journal/congestion-control.md.
+
+    On a long path, random loss slows CUBIC but not BBR. On a short one, BBR's window is too small
+    for the queue that other flows keep.
+    """
+    if _read_tcp_info(connection, _TCP_MIN_RTT_INFO) / 1e6 < _MIN_BBR_RTT_S:
+        avoid_bbr(connection)
+    else:
+        set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+def set_tuning_option(
+    connection: socket.socket, level: int, option: int, value: int | bytes
+) -> None:
     """Set an option that affects only speed. A sandbox's kernel, such as gVisor, may refuse it."""
     with contextlib.suppress(OSError):
         connection.setsockopt(level, option, value)
+
+
+def is_limited_by_loss(connection: socket.socket) -> bool:
+    """Return whether a loss has shrunk the window, which is full although the path has no queue."""
+    with contextlib.suppress(OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_WINDOW_INFO.size)
+        in_flight, rtt_us, threshold, window, min_rtt_us = _TCP_WINDOW_INFO.unpack(info)
+        name = connection.getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_CONGESTION, _CONGESTION_NAME_BYTES
+        )
+        is_window_full = threshold <= window <= in_flight * 1.5 and not name.startswith(b"bbr")
+        return bool(is_window_full and _MIN_BBR_RTT_S * 1e6 < rtt_us < 1.2 * min_rtt_us)
+    return False
 
 
 def measure_round_trip(connection: socket.socket) -> float:
