@@ -130,6 +130,9 @@ class Connection:
         """Whether the latest receive has emptied the socket."""
         return self._receiving[1] == errno.EAGAIN
 
+    def count_unacknowledged_bytes(self) -> int:
+        return sockets.count_unacknowledged_bytes(self.socket)
+
     def start_send(self) -> None:
         head, payload, *_ = *self._unsent, b"", b""
         arguments = self._list_arguments(self._sending, len(payload) or len(head) - 1)

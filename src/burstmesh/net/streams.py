@@ -17,7 +17,6 @@ from burstmesh.memory import (
     is_receiving_paused,
     was_receiving_paused,
 )
-from burstmesh.net import sockets
 from burstmesh.net.bulk_thread import BulkThread, Transfer
 from burstmesh.net.connection import BATCH_BYTES, RECORD_BYTES, Connection, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
@@ -203,7 +202,7 @@ class FrameWriter(_Direction):
 
     def measure_acknowledged_bytes(self) -> int:
         """For the event thread. During a write, the result is too low."""
-        return self.byte_count - sockets.count_unacknowledged_bytes(self._connection.socket)
+        return self.byte_count - self._connection.count_unacknowledged_bytes()
 
     def start_writing(self) -> None:
         if not self._is_waiting:
