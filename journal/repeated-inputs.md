@@ -48,6 +48,14 @@ The first version took 2 to 9% more for the 5,000 files, since it opens each onc
 without threads, made it 12 to 21% faster than c352daf4. Short documents stayed up to 27% slower in some runs, until the progress bar
 stopped asking for the file offset after each of them. The noise is about as large, so that change's own gain is not established.
 
+With the samples of each input, on other inputs of 10 MB:
+
+| Input | c352daf4 | With the samples |
+|---|---|---|
+| 47,341 documents | 6.83, 5.32, 4.87 | 5.82, 5.30, 4.79 |
+| 3,945 documents | 3.97, 3.81, 3.93 | 3.85, 4.59, 3.89 |
+| 3,945 text files | 5.76, 5.60, 5.85 | 4.90, 5.01, 4.91 |
+
 Peak memory is set by one part of 32M tokens: 430 MiB for 120 MB of text (440 MiB at c352daf4), and 493 MiB for 1.2 GB, in one run each. The latter was 551 MiB
 while the previous part's files stayed referenced. It does not grow further: with a tokenizer of 257 ids, the peak was 817 MiB after the first part, 922 MiB after the second,
 and 936 MiB from the fifth to the eleventh. 120 MB of BPE text is only one part.
