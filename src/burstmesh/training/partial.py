@@ -6,13 +6,14 @@ competing plan can count a shard twice.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
 from burstmesh.errors import ProtocolError
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import CHECKSUM_MODULUS, add_packed, summarize_packed
+from burstmesh.training.norm_summary import NormSummary
 from burstmesh.training.shards import ShardSet
 
 
@@ -42,6 +43,7 @@ class Partial:
 class CheckedPartial(Partial):
     checksum: int
     """The linear checksum that the values must have: the sum of their terms' checksums."""
+    summary: NormSummary = field(default_factory=NormSummary)
 
     def is_intact(self, size: int) -> bool:
         return has_checksum(self.packed, size, self.checksum)
