@@ -11,9 +11,9 @@ from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
-from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.usage import PoolUsage
+from burstmesh.training.norm_summary import NormSummary, RepetitionResult
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet
 
@@ -66,31 +66,6 @@ class Plan(Message, frozen=True):
         return list(dict.fromkeys(a.name for a in self.assignments if not a.is_probe))
 
 
-HoldId: TypeAlias = tuple[str, int]
-"""The holder's name, and a number that none of its other processes uses."""
-
-Withdrawal: TypeAlias = tuple[str, int]
-"""A member's name and an epoch. No lower epoch may have a sum that the member sent before this."""
-
-ContributorId: TypeAlias = tuple[str, int]
-"""A member's name, and the epoch of its `Withdrawal` when it sent a sum, or 0 if it had none."""
-
-
-class HoldSet(msgspec.Struct, frozen=True, array_like=True):
-    """The holds on one epoch of a step that the sender knows. See `StepHolds`."""
-
-    open_ids: frozenset[HoldId] = frozenset()
-    released_ids: frozenset[HoldId] = frozenset()
-    contributor_ids: frozenset[ContributorId] = frozenset()
-    """Those of the sums that have entered the epoch."""
-    withdrawals: frozenset[Withdrawal] = frozenset()
-    """The highest one of each member. Unlike the other fields, they apply across epochs."""
-
-    def __repr__(self) -> str:
-        """The ids are sorted, so that a simulator's trace does not depend on PYTHONHASHSEED."""
-        return f"HoldSet{tuple(map(sorted, msgspec.structs.astuple(self)))}"
-
-
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""
 
@@ -101,7 +76,7 @@ class PoolSum(Message, frozen=True):
     weights_digest: bytes
     """Of the weights that the sender's workers received."""
     epoch: int
-    holds: HoldSet
+    summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
 
@@ -114,9 +89,37 @@ class FinishedChunk(Message, frozen=True):
     digest: bytes
     """The packed sum's hash when the chunk was finished."""
     epoch: int
-    holds: HoldSet
+    summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
+
+
+class RepetitionKey(msgspec.Struct, frozen=True, array_like=True):
+    step_id: StepId
+    epoch: int
+    shards: ShardRange
+
+
+class RepetitionRequest(Message, frozen=True):
+    """Asks a lab to compute shards again, and to return only their checksums and norms."""
+
+    key: RepetitionKey
+    is_required: bool
+    """The step waits for it, and its sender repeats the request. Otherwise it is a sample."""
+
+
+class RepetitionReply(Message, frozen=True):
+    key: RepetitionKey
+    result: RepetitionResult
+
+
+class RepetitionMismatch(Message, frozen=True):
+    """From the leader. The recipient quarantines the hosts that have computed `shards`."""
+
+    step: int
+    shards: ShardRange
+    is_repetition: bool
+    """The hosts of the repetition are meant, and not those of the original task."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):
@@ -280,7 +283,6 @@ class PoolReport(_Report, frozen=True):
     usage: PoolUsage = PoolUsage()
     later_steps: dict[int, tuple[ShardRange, ...]] = msgspec.field(default_factory=dict)
     """The steps after `working_step` that the pool has begun, with their completed assignments."""
-    medians: tuple[MedianReport, ...] = ()
 
     def has_begun(self, step: int) -> bool:
         return self.working_step >= step or step in self.later_steps
@@ -293,8 +295,6 @@ class StepReport(_Report, frozen=True):
     receipts: tuple[Receipt, ...] = ()
     is_complete: bool = False
     """Some peer has had every finished chunk of this epoch."""
-    holds: HoldSet = HoldSet()
-    own_hold_id: HoldId | None = None
 
     @property
     def finished_mask(self) -> int:
@@ -440,6 +440,9 @@ MeshMessage: TypeAlias = (
     | Plan
     | PoolSum
     | FinishedChunk
+    | RepetitionRequest
+    | RepetitionReply
+    | RepetitionMismatch
     | Fetch
     | FetchReply
     | paxos.Prepare

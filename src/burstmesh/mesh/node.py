@@ -13,7 +13,6 @@ from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
-from burstmesh.mesh.doubts import DoubtTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
 from burstmesh.mesh.heartbeat_sender import HeartbeatSender
@@ -31,12 +30,16 @@ from burstmesh.mesh.messages import (
     Plan,
     PoolReport,
     PoolSum,
+    RepetitionMismatch,
+    RepetitionReply,
+    RepetitionRequest,
     StepReport,
     UpgradeReport,
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.delivery import list_awaited_senders
+from burstmesh.mesh.pool_checks import PoolChecks
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
@@ -45,7 +48,6 @@ from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
 from burstmesh.mesh.ticker import Ticker
-from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer
 from burstmesh.storage.store import RestoredState, Store
@@ -71,7 +73,6 @@ class MeshNode:
         self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
-        self.get_pool_medians: Callable[[], tuple[MedianReport, ...]] = tuple
         self.load = LoadReport()
         """These three are announced in heartbeats, for the accounting of work."""
         self.is_vote_only = False
@@ -138,13 +139,13 @@ class MeshNode:
         self.links = MemberLinks(context, self)
         self.members = MemberTracker(context)
         self.faults = FaultMonitor(context, amendments)
-        is_restarted = vote_file.stored_state is not None and len(membership.pinned_members) > 1
         self.driver: StepDriver = StepDriver(
-            context, pool, ledger, amendments, election, self.members, self.faults, is_restarted
+            context, pool, ledger, amendments, election, self.members, self.faults
         )
         self.steps, self.decision = self.driver.steps, self.driver.decision
         self.contribution = self.driver.contribution
-        self.doubts = DoubtTracker(context, self.driver)
+        self.repetitions = self.driver.repetitions
+        self.pool_checks = PoolChecks(context, pool, self.driver)
         self.leadership = Leadership(context, election, self.driver)
         self._fetches = FetchRouter(context, self.retention, self.manifests)
 
@@ -182,6 +183,13 @@ class MeshNode:
                 self.driver.handle_chunk(sender, message, payload)
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
+            case RepetitionRequest():
+                self.repetitions.handle_request(sender, message)
+            case RepetitionReply():
+                self.repetitions.handle_reply(message)
+                self.driver.gate.handle_reply(sender, message)
+            case RepetitionMismatch():
+                self.pool_checks.handle_mismatch(message)
             case Prepare() if self.leadership.withholds_promises:
                 pass
             case ConsensusMessage() if not self.members.uncertain_step:
@@ -222,11 +230,7 @@ class MeshNode:
 
     def handle_fault(self) -> None:
         self.election.resign(0.0)
-        self.contribution.cancel_work()
-        for step in self.steps:
-            step.discard_sums()
-            if step.holds.own_id is not None:
-                self.driver.retract_step(step, "this peer restores its state after a fault")
+        self.driver.handle_fault()
         self._schedule_update()
 
     def handle_restore(self) -> None:
@@ -252,7 +256,7 @@ class MeshNode:
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
         self.ledger.handle_heartbeat(sender, heartbeat)
         has_announcements = self.members.merge_announcements(heartbeat)
-        self.doubts.handle_heartbeat(sender, heartbeat)
+        self.pool_checks.handle_heartbeat(sender, heartbeat)
         self.driver.speed.handle_heartbeat(sender, heartbeat)
         self.driver.handle_heartbeat(sender, heartbeat)
         if has_announcements:
@@ -281,7 +285,7 @@ class MeshNode:
         self.consensus.announce_ballot(
             name for name, h in reachable.items() if h.is_ready and h.vote.promised < promised
         )
-        self.doubts.check_results()
+        self.pool_checks.check_results()
         self.driver.handle_tick()
         self._update_roles(is_tick=True)
         self.leadership.resend_plans()
@@ -346,7 +350,7 @@ class MeshNode:
             pool=self._build_pool_report(),
             steps=self._build_step_reports(),
             faults=replace(self.faults.build_report(), lost_step=self.decision.lost_step),
-            check_results=self.doubts.cross_check.list_results(),
+            check_results=self.pool_checks.cross_check.list_results(),
             fetch=self._fetches.build_report(),
             approvals=ApprovalReport(
                 sequences=self.ledger.sequences,
@@ -368,5 +372,4 @@ class MeshNode:
             is_vote_only=self.is_vote_only or not self.contribution.can_compute,
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
-            medians=self.get_pool_medians(),
         )

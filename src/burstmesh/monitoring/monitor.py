@@ -267,7 +267,9 @@ class Monitor:
         """Return whether this process's first step has a cause that needs an operator."""
         node = self._node
         has_error = node.disk.error or node.contribution.corpus_error or was_receiving_paused()
-        is_disputed = node.doubts.cross_check.list_disputed_kinds()
+        is_disputed = (
+            node.contribution.are_weights_disputed or node.pool_checks.is_canary_disputed()
+        )
         has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
         return bool(has_cause) and self._latest_step is None
 

@@ -11,7 +11,6 @@ from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.recomputation import rebuild_record
@@ -117,15 +116,15 @@ class StepDecision:
             # The pool now moves on, so this peer can serve the step only from finished chunks.
             for index in all_reduce.list_unfinished():
                 packed = replica.get_chunk(replica.step, digests[index]) or b""
-                step.holds.add_contributor(UNKNOWN_CONTRIBUTOR)
                 all_reduce.add_finished(index, digests[index], packed)
         if digests is None:
             if lag <= 0 or step.plan:
                 replica.publish_weights()
             return
 
-        if record is None and step.holds.own_id is not None:
-            return  # The pool needs this step's weights until its doubt is decided.
+        if record is None and step.has_required_repetition and not replica.state.versions:
+            replica.publish_weights()  # An evaluation would replace the pool's weights.
+            return
         needs_weights = lag <= 1 and replica.step < self._get_last_step()
         computed = replica.evaluate_gradient(digests, needs_weights)
         if computed is None:
@@ -139,7 +138,7 @@ class StepDecision:
         if record is None and (self._log.head.step >= replica.step or not consensus.is_member):
             self._complete_record(computed)
         elif record is None and consensus.is_leader:
-            if step.holds.is_held or step.is_retracted:
+            if not all_reduce.has_passed_gate or step.is_retracted:
                 return
             if not self._ledger.is_current or self._amendments.is_fork_undecided:
                 return
