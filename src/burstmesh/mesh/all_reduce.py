@@ -20,7 +20,6 @@ from typing import NamedTuple
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
 from burstmesh.mesh.chunk_sender import ChunkSender
-from burstmesh.mesh.holds import StepHolds
 from burstmesh.mesh.messages import (
     FinishedChunk,
     Plan,
@@ -37,6 +36,7 @@ from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.codec import check_packed
 from burstmesh.training.fixed_point import finish_chunk
+from burstmesh.training.norm_summary import NormSummary, merge_summaries, set_lab_name
 from burstmesh.training.partial import CheckedPartial, StepId, add_checksum, merge_partials
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet
@@ -70,6 +70,11 @@ def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[S
     return covers.get(shard_count)
 
 
+def check_shard_range(run: RunConfig, step: int, shards: ShardRange) -> None:
+    if not 0 <= shards[0] < shards[1] <= run.get_shard_count(step):
+        raise ProtocolError(f"shard range {shards} of step {step} is invalid")
+
+
 class AllReduce:
     """Chunk sets are held as integer bit masks."""
 
@@ -81,7 +86,6 @@ class AllReduce:
         neighbors: Neighbors,
         step_id: StepId,
         epoch: int,
-        holds: StepHolds,
         jobs: PriorityJobs,
         coding_jobs: PriorityJobs,
         merge_timer: MergeTimer,
@@ -97,8 +101,12 @@ class AllReduce:
         """See `MeshStep`. The messages of other epochs are ignored."""
         self.digests: dict[int, bytes] = {}
         """The hash of each finished chunk, by gradient index."""
-        self.progress_at = runtime.get_time()
-        """When a finished chunk last arrived."""
+        self.summaries: dict[int, NormSummary] = {}
+        """Of each finished chunk. That of a chunk from a record's gradient is empty."""
+        self.has_passed_gate = False
+        """This peer has checked the complete gradient as the leader. See `GrossErrorGate`."""
+        self.created_at = self.progress_at = runtime.get_time()
+        """The latter is when a finished chunk last arrived."""
         self._runtime = runtime
         self._run = run
         self._min_committed_step = get_min_committed_step(run, step_id.step)
@@ -109,7 +117,6 @@ class AllReduce:
         self._on_finished = on_finished
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
-        self._holds = holds
         self._is_closed = False
         self._merge_timer = merge_timer
         self._has_backlog = has_backlog
@@ -175,9 +182,9 @@ class AllReduce:
         self, shards: ShardRange, pool_sum: CheckedPartial, weights_digest: bytes
     ) -> None:
         if (gradient_index := pool_sum.gradient_index) not in self._finished:
-            self._holds.add_contributor(self._neighbors.name)
+            summary = set_lab_name(pool_sum.summary, self._neighbors.name)
             # The pool's identifier of the step lacks the checksum of its weights.
-            pool_sum = replace(pool_sum, step_id=self.step_id)
+            pool_sum = replace(pool_sum, step_id=self.step_id, summary=summary)
             addend = _Addend(self._neighbors.name, pool_sum, weights_digest)
             self._own_sums[shards][gradient_index] = addend
             self._own_masks[shards] |= 1 << gradient_index
@@ -185,12 +192,15 @@ class AllReduce:
                 if gradient_index in chunks:
                     self._send_due(name)
 
-    def add_finished(self, gradient_index: int, digest: bytes, packed: Buffer) -> None:
+    def add_finished(
+        self, gradient_index: int, digest: bytes, packed: Buffer, summary: NormSummary | None = None
+    ) -> None:
         """Keep the first finished chunk for each index."""
         if gradient_index in self._finished:
             return
         bit = 1 << gradient_index
         self._finished[gradient_index], self.digests[gradient_index] = packed, digest
+        self.summaries[gradient_index] = summary or NormSummary()
         self._finished_mask |= bit
         self._claimed_mask |= bit
         self.progress_at = self._runtime.get_time()
@@ -210,19 +220,20 @@ class AllReduce:
     def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         if message.epoch != self.epoch:
             return
-        self._holds.merge_holds(message.holds)
         index = message.gradient_index
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
+        for term in message.summary.largest_terms:
+            check_shard_range(self._run, self.step_id.step, (term.shard_start, term.shard_stop))
         if isinstance(message, PoolSum):
             if not message.is_coded:
                 check_packed(packed, self._layout.gradient_chunks[index].size)
-            start, stop = message.shards
-            if not start < stop <= self._run.get_shard_count(self.step_id.step):
-                raise ProtocolError(f"shard range {message.shards} is invalid")
+            check_shard_range(self._run, self.step_id.step, message.shards)
             self._senders.add((sender, message.shards))
-            shards = ShardSet.from_range(start, stop)
-            pool_sum = CheckedPartial(self.step_id, index, shards, packed, message.checksum)
+            shards = ShardSet.from_range(*message.shards)
+            pool_sum = CheckedPartial(
+                self.step_id, index, shards, packed, message.checksum, message.summary
+            )
             self._add_received_sum(
                 message.shards, _Addend(sender, pool_sum, message.weights_digest, message.is_coded)
             )
@@ -288,7 +299,8 @@ class AllReduce:
             if self._is_closed:
                 return
             if isinstance(result, tuple):
-                self._gather_chunk(index, *result)
+                summary = merge_summaries([term.pool_sum.summary for term in terms])
+                self._gather_chunk(index, *result, summary)
             elif not result or any(addends[s].sender == self._neighbors.name for s in result):
                 self._on_corruption()
             else:
@@ -315,7 +327,7 @@ class AllReduce:
             if self._is_closed:
                 return
             if packed is not None:
-                self._gather_chunk(message.gradient_index, message.digest, packed)
+                self._gather_chunk(message.gradient_index, message.digest, packed, message.summary)
             else:
                 self._drop_claim(message.gradient_index, sender)
 
@@ -323,9 +335,11 @@ class AllReduce:
         self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((self.step_id.step,), decode_intact_chunk, finish_check)
 
-    def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:
+    def _gather_chunk(
+        self, index: int, digest: bytes, packed: Buffer, summary: NormSummary
+    ) -> None:
         self._runtime.record_event("gather", self.step_id.step, gradient_index=index)
-        self.add_finished(index, digest, packed)
+        self.add_finished(index, digest, packed, summary)
 
     def _drop_claim(self, index: int, sender: str) -> None:
         step = self.step_id.step
@@ -367,7 +381,6 @@ class AllReduce:
     def _send_due(self, name: str) -> None:
         """Send `name` every chunk that it should have from this peer and has not been sent."""
         own_name, step = self._neighbors.name, self.step_id.step
-        epoch, holds = self.epoch, self._holds.known
         owned_mask = self._owners[name].mask if name in self._owners else 0
         if name == own_name:
             for shards in self._planned:
@@ -388,14 +401,22 @@ class AllReduce:
             for index in self._take_unsent(name, shards, due_mask):
                 _, pool_sum, weights_digest, _ = self._own_sums[shards][index]
                 message = PoolSum(
-                    self.step_id, index, shards, pool_sum.checksum, weights_digest, epoch, holds
+                    self.step_id,
+                    index,
+                    shards,
+                    pool_sum.checksum,
+                    weights_digest,
+                    self.epoch,
+                    pool_sum.summary,
                 )
                 self._sender.send_chunk(name, message, pool_sum.packed)
                 self._runtime.record_event("scatter", step, gradient_index=index)
         if own_name in self._owners:
             owned_mask |= self._owners[own_name].mask
         for index in self._take_unsent(name, None, self._finished_mask & owned_mask & needed_mask):
-            finished = FinishedChunk(self.step_id, index, self.digests[index], epoch, holds)
+            finished = FinishedChunk(
+                self.step_id, index, self.digests[index], self.epoch, self.summaries[index]
+            )
             self._sender.send_chunk(name, finished, self._finished[index])
 
     def _take_unsent(self, name: str, shards: ShardRange | None, due_mask: int) -> ChunkSet:

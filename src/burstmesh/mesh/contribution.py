@@ -1,4 +1,4 @@
-"""The steps that this peer's pool has open: their tokens, their holds and the lab's capacity.
+"""The steps that this peer's pool has open: their tokens, their sums and the lab's capacity.
 
 If the pool leaves an uncommitted step, that keeps its `OwnResults`.
 """
@@ -48,10 +48,10 @@ class Contribution:
     ) -> None:
         self.open_steps: list[StepContribution] = []
         """Oldest first."""
-        self.is_in_doubt = False
-        """No sum leaves, and the steps that have one are held."""
+        self.are_weights_disputed = False
+        """Another lab contradicts this peer's weights digest, so no sum leaves."""
         self.is_suspended = False
-        """The doubt may last, so other labs must compute the shards."""
+        """The dispute may last, so other labs must compute the shards."""
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
         self.on_progress: Callable[[], None] = lambda: None
         """Called when an assignment is computed or abandoned."""
@@ -75,10 +75,9 @@ class Contribution:
             self._name,
             pool,
             gradient_chunk_count,
-            self.update_holds,
             lambda step_id, digest: self.on_weights_digest(step_id, digest),
-            lambda: self.is_in_doubt,
-            self._verify_tokens,
+            lambda: self.are_weights_disputed,
+            self.verify_tokens,
             self._finish_assignment,
         )
 
@@ -155,7 +154,6 @@ class Contribution:
     def close_step(self, work: StepContribution, is_cancelled: bool = True) -> None:
         """Without `is_cancelled`, an unfinished assignment counts as late."""
         self.open_steps.remove(work)
-        work.discard_streamed_sums()
         self._pool.close_step(work.pool_step_id)
         if is_cancelled and work.pool_step_id == self._timed_step_id:
             self._timer.cancel_unless_planned([])
@@ -174,7 +172,7 @@ class Contribution:
             for shards, sums in results.forwarded_sums.items()
             if shards in results.computed and len(sums) == self._gradient_chunk_count
         }
-        if self.is_in_doubt or not results.forwarded_sums:
+        if self.are_weights_disputed or not results.forwarded_sums:
             return
         results.computed, step.own_results[step_id] = list(results.forwarded_sums), results
         step.has_own_sums, all_reduce = True, step.get_all_reduce(step_id)
@@ -195,14 +193,15 @@ class Contribution:
             self.close_step(work)
 
     def follow_plans(self) -> None:
-        """Read the tokens of every planned assignment, and align the pool with the plan."""
+        """Read the tokens of every assignment and repetition, and give the pool what it lacks."""
         keys = [
             (step, shards)
             for step, plan in self._steps.get_plans().items()
             if step >= self.working_step
             for shards in plan.list_shard_ranges(self._name)
         ]
-        for key in keys:
+        keys += [(step.number, key.shards) for step in self._steps for key in step.repetitions]
+        for key in dict.fromkeys(keys):
             if key not in self._tokens:
                 self._read_tokens(key)
         self._tokens = {key: self._tokens.get(key) for key in keys}
@@ -224,20 +223,6 @@ class Contribution:
             results.forwarded_sums = {}
         for work in list(self.open_steps):
             work.forward_sums()
-
-    def update_holds(self) -> bool:
-        """Hold each step with sums that this lab may still retract. Return if that is a change."""
-        has_changed = False
-        for step in self._steps:
-            is_held = step.open_stream_count > 0 or (self.is_in_doubt and step.has_own_sums)
-            if not step.is_retracted:
-                has_changed |= step.holds.set_own_hold(is_held)
-        return has_changed
-
-    def has_interrupted_stream(self, step: MeshStep) -> bool:
-        """Return whether `step` has sums that the pool may never check with their assignment."""
-        stream_count = sum(len(work.streamed) for work in self.open_steps if work.step is step)
-        return step.open_stream_count > (0 if step.is_complete else stream_count)
 
     def is_streamed(self, pool_step_id: StepId, shards: ShardSet) -> bool:
         """Return whether some sums of this assignment have left, but not all."""
@@ -305,7 +290,7 @@ class Contribution:
 
         self._runtime.submit("corpus", read_tokens, add_tokens, handle_error)
 
-    def _verify_tokens(self, step: int, shards: ShardRange) -> bool:
+    def verify_tokens(self, step: int, shards: ShardRange) -> bool:
         """The pool is the caller, so a fault is reported only in the next event."""
         tokens = self._tokens.get(key := (step, shards))
         if tokens is None or hash_bytes(tokens.tobytes()) == self._token_hashes[key]:

@@ -1,10 +1,11 @@
 """Compares the results that every lab's peer computes by itself: canary answers and weights.
 
-A peer whose result has no more support than another is disputed. It is faulty if more labs
-contradict it than agree, if it contradicts itself, or if no third lab breaks the tie in time. It
-then stays disputed until another lab confirms a new result of that kind.
+A result that has no more support than another is disputed. A peer is faulty if it contradicts
+itself, or if its weights digest is disputed and no other lab breaks the tie in its favor in time.
+Its weights then stay disputed until another lab confirms a new digest.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -19,6 +20,8 @@ TIE_TIMEOUT_S = 10.0
 KEPT_RESULT_COUNT = 3
 """Of each kind, since labs work on adjacent steps."""
 
+logger = logging.getLogger(__name__)
+
 
 @dataclass
 class _Comparison:
@@ -26,12 +29,18 @@ class _Comparison:
     other_digests: dict[str, bytes] = field(default_factory=dict)
     """By member. They outlast that member's report, so that its restart ends no dispute."""
     disputed_since: float | None = None
-    is_repeated: bool = False
+    is_handled: bool = False
+    """The peer has computed tied weights again, or has quarantined its machine for a canary."""
     is_self_contradicted: bool = False
 
     @property
     def is_disputed(self) -> bool:
         return self.is_self_contradicted or self.disputed_since is not None
+
+    @property
+    def differing_names(self) -> str:
+        names = (name for name, digest in self.other_digests.items() if digest != self.own_digest)
+        return ", ".join(sorted(names))
 
     @property
     def margin(self) -> int:
@@ -42,13 +51,14 @@ class _Comparison:
 
 class CrossCheck:
     def __init__(self, runtime: Runtime) -> None:
-        self.failed_kinds: set[CheckKind] = set()
+        self.has_failed_weights = False
+        """The peer has restored its state after a dispute, and no lab has confirmed it since."""
         self._runtime = runtime
         self._comparisons: dict[tuple[CheckKind, StepId], _Comparison] = {}
 
-    def list_disputed_kinds(self) -> list[CheckKind]:
-        kinds = (kind for (kind, _), c in self._comparisons.items() if c.is_disputed)
-        return sorted(self.failed_kinds.union(kinds))
+    def is_disputed(self, kind: CheckKind) -> bool:
+        has_failed = kind == "weights" and self.has_failed_weights
+        return has_failed or any(c.is_disputed for _, c in self._list_comparisons(kind))
 
     def list_results(self) -> tuple[CheckResult, ...]:
         return tuple(CheckResult(*key, c.own_digest) for key, c in self._comparisons.items())
@@ -58,7 +68,7 @@ class CrossCheck:
         own = comparisons.setdefault((result.kind, result.step_id), _Comparison(result.digest))
         own.is_self_contradicted |= result.digest != own.own_digest
         for key in [key for key in comparisons if key[0] == result.kind][:-KEPT_RESULT_COUNT]:
-            if not comparisons[key].is_disputed:
+            if result.kind == "canary" or not comparisons[key].is_disputed:
                 del comparisons[key]
 
     def compare_results(self, name: str, results: Iterable[CheckResult]) -> None:
@@ -66,42 +76,59 @@ class CrossCheck:
             if comparison := self._comparisons.get((result.kind, result.step_id)):
                 comparison.other_digests[name] = result.digest
                 if result.digest == comparison.own_digest and comparison.disputed_since is None:
-                    self.failed_kinds.discard(result.kind)
+                    self.has_failed_weights &= result.kind != "weights"
                 elif comparison.margin > 0:
                     comparison.disputed_since = None
                 elif comparison.disputed_since is None:
                     comparison.disputed_since = self._runtime.get_time()
+                    logger.warning(
+                        "%s contradicts this peer's %s digest of step %d",
+                        name,
+                        result.kind,
+                        result.step_id.step,
+                    )
 
     def discard_results(self) -> None:
         """Call this after a fault. The peer then computes its results again."""
-        items = self._comparisons.items()
-        self.failed_kinds.update(key[0] for key, c in items if c.disputed_since is not None)
+        comparisons = self._list_comparisons("weights")
+        self.has_failed_weights |= any(c.disputed_since is not None for _, c in comparisons)
         self._comparisons = {}
 
     def take_tied_steps(self) -> list[int]:
-        """Return the steps whose results are due to be computed again."""
-        steps, now = [], self._runtime.get_time()
-        for (_, step_id), comparison in self._comparisons.items():
-            since = comparison.disputed_since
-            if since is not None and now - since > REPEAT_DELAY_S and not comparison.is_repeated:
-                comparison.is_repeated = True
-                steps.append(step_id.step)
+        """Return the steps whose weights are due to be computed again."""
+        steps = []
+        for step, comparison in self._list_comparisons("weights"):
+            if self._get_disputed_s(comparison) > REPEAT_DELAY_S and not comparison.is_handled:
+                comparison.is_handled = True
+                steps.append(step)
         return steps
 
-    def find_fault(self) -> str | None:
-        """Return why this peer is faulty, if it is."""
-        for (kind, step_id), comparison in self._comparisons.items():
-            if opponents := self._find_opponents(comparison):
-                return f"its {kind} digest of step {step_id.step} contradicts {opponents}"
+    def take_canary_fault(self) -> str | None:
+        """Describe a canary answer that more labs contradict than confirm, once for each answer."""
+        for step, comparison in self._list_comparisons("canary"):
+            if comparison.margin < 0 and not comparison.is_handled:
+                comparison.is_handled = True
+                return f"its canary digest of step {step} contradicts {comparison.differing_names}"
         return None
 
-    def _find_opponents(self, comparison: _Comparison) -> str | None:
-        if comparison.is_self_contradicted:
-            return "its earlier one"
-        if comparison.disputed_since is None:
-            return None
-        is_overdue = self._runtime.get_time() - comparison.disputed_since > TIE_TIMEOUT_S
-        if comparison.margin == 0 and not is_overdue:
-            return None
-        digests = comparison.other_digests
-        return ", ".join(sorted(name for name in digests if digests[name] != comparison.own_digest))
+    def find_fault(self) -> str | None:
+        """Return why this peer must restore its state, if it must."""
+        for (kind, step_id), comparison in self._comparisons.items():
+            prefix = f"its {kind} digest of step {step_id.step} contradicts"
+            if comparison.is_self_contradicted:
+                return f"{prefix} its earlier one"
+            is_overdue = self._get_disputed_s(comparison) > TIE_TIMEOUT_S
+            if (
+                kind == "weights"
+                and comparison.is_disputed
+                and (comparison.margin < 0 or is_overdue)
+            ):
+                return f"{prefix} {comparison.differing_names}"
+        return None
+
+    def _list_comparisons(self, kind: CheckKind) -> list[tuple[int, _Comparison]]:
+        return [(key[1].step, c) for key, c in self._comparisons.items() if key[0] == kind]
+
+    def _get_disputed_s(self, comparison: _Comparison) -> float:
+        since = comparison.disputed_since
+        return 0.0 if since is None else self._runtime.get_time() - since

@@ -2,17 +2,17 @@
 
 The pool has the oldest steps in which it has work, as many as it can hold. So it computes the next
 step while the peers exchange, evaluate and commit one. It returns at once if an older step gets new
-shards, or is retracted.
+shards or a required repetition, or is retracted.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 
 from burstmesh.mesh import pipeline
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.messages import PoolReport
-from burstmesh.mesh.step import MeshStep, OpenSteps
+from burstmesh.mesh.step import OpenSteps
 from burstmesh.mesh.step_contribution import StepContribution
 from burstmesh.mesh.version_stream import VersionStream
 from burstmesh.training.partial import StepId
@@ -20,36 +20,21 @@ from burstmesh.training.versions import WeightVersion
 
 
 class StepOverlap:
-    def __init__(
-        self,
-        context: MeshContext,
-        steps: OpenSteps,
-        contribution: Contribution,
-        retract_step: Callable[[MeshStep, str], None],
-    ) -> None:
+    def __init__(self, context: MeshContext, steps: OpenSteps, contribution: Contribution) -> None:
         self._context, self._replica, self._catch_up = context, context.replica, context.catch_up
         self._steps, self._contribution = steps, contribution
-        self._retract_step = retract_step
         self._stream = VersionStream(context, steps, contribution)
 
-    def update_pool(self, last_step: int, proposed_step: int) -> None:
-        """Give the pool the steps with stored versions, up to `last_step`, that it should have now.
-
-        It keeps the weights of a step that it holds, until its doubt is decided.
-        """
+    def update_pool(self, last_step: int) -> None:
+        """Give the pool the steps with stored versions, up to `last_step`, that it should have."""
         versions = self._replica.get_stored_versions()
         self._stream.assign_step_id(versions, self._add_version_check)
         if not versions:
             return
         open_steps, get_step = self._contribution.open_steps, self._steps.get_step
-        held_ids = [
-            work.step_id
-            for work in open_steps
-            if work.step.holds.own_id is not None
-            and work.step.number > max(proposed_step, self._replica.head.step)
-        ]
-        if self._replica.next_step_id in set(held_ids) - versions.keys():
-            return
+        next_step_id = self._replica.next_step_id
+        if next_step_id not in versions and get_step(next_step_id.step).has_required_repetition:
+            return  # That step uses the master weights, which replace all open steps.
         step_ids = [
             s
             for s in versions
@@ -57,9 +42,9 @@ class StepOverlap:
         ]
         loaded_steps = [s.step for s in step_ids if s in get_step(s.step).own_results]
         loaded_steps += [self._replica.published_step, *(work.step.number for work in open_steps)]
-        selected = pipeline.select_pool_steps(
-            step_ids, max(loaded_steps), lambda s: s in held_ids or self._has_work(s)
-        )[: self._contribution.max_open_steps]
+        selected = pipeline.select_pool_steps(step_ids, max(loaded_steps), self._has_work)[
+            : self._contribution.max_open_steps
+        ]
         selected = [s for s in selected if self._has_same_model(s.step, selected[0].step)]
         if selected:
             self._close_other_steps(selected)
@@ -90,6 +75,8 @@ class StepOverlap:
 
     def _has_work(self, step_id: StepId) -> bool:
         step = self._steps.get_step(step_id.step)
+        if step.has_required_repetition:
+            return True
         if step.get_all_reduce(step_id).is_complete:
             return False
         is_planned = step.plan and step.plan.assignments
@@ -108,11 +95,7 @@ class StepOverlap:
             ):
                 spare_count -= 1
                 continue
-            is_cancelled = work.step.number >= selected[0].step
-            if is_cancelled and work.step.holds.own_id is not None:
-                # The pool can no longer make the checks for which that hold waits.
-                self._retract_step(work.step, f"this pool returns to step {selected[0].step}")
-            contribution.close_step(work, is_cancelled)
+            contribution.close_step(work, is_cancelled=work.step.number >= selected[0].step)
 
     def _publish_version(self, step_id: StepId, version: WeightVersion) -> None:
         replica, contribution = self._replica, self._contribution

@@ -55,8 +55,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a member that holds step {fork_step}, where this fork begins"
     if node.amendments.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
-    if kinds := node.doubts.cross_check.list_disputed_kinds():
-        return f"another lab to confirm this peer's {kinds[0]} digest, which one has contradicted"
+    if node.contribution.are_weights_disputed:
+        return "another lab to confirm this peer's weights digest, which one has contradicted"
     if node.leadership.leader is None:
         return "the election of a leader"
     return _describe_step_wait(node, pool_wait)
@@ -99,10 +99,10 @@ def _describe_recovery(node: MeshNode) -> str:
 def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
     step_id = node.replica.next_step_id
     plan, all_reduce = node.steps.get_plans().get(step_id.step), node.steps.get_all_reduce(step_id)
-    if all_reduce.is_complete and node.steps.get_step(step_id.step).holds.is_held:
-        reports = {name: h.get_step_report(step_id.step) for name, h in node.get_peers().items()}
-        names = ", ".join(name for name, r in reports.items() if r.own_hold_id is not None)
-        return f"{names or 'an unreachable lab'} to confirm its sums of step {step_id.step}"
+    if node.steps.get_step(step_id.step).has_required_repetition:
+        return f"this peer's pool to repeat a task with a large norm: {pool_wait}"
+    if repetition_wait := node.driver.gate.describe_wait():
+        return repetition_wait
     if all_reduce.is_complete:
         return f"the vote on step {step_id.step}, led by {node.leadership.leader}"
     if plan is None:

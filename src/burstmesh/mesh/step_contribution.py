@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.divergence import is_overlapping
-from burstmesh.mesh.messages import Failure, ShardAssignment, ShardRange
+from burstmesh.mesh.messages import Failure, RepetitionKey, ShardAssignment, ShardRange
 from burstmesh.mesh.step import MeshStep, OwnResults
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 
@@ -38,6 +39,18 @@ class WorkerPool(Protocol):
 
     def cancel(self, step_id: StepId, shards: ShardSet, /) -> None: ...
 
+    def repeat_shards(self, step_id: StepId, shards: ShardSet, tokens: Tokens, /) -> None: ...
+
+    def handle_remote_repetition(
+        self, step_id: StepId, shards: ShardSet, result: RepetitionResult, /
+    ) -> None: ...
+
+    def quarantine_producers(
+        self, step: int, shards: ShardSet, is_repetition: bool, reason: str, /
+    ) -> None: ...
+
+    def quarantine_peer_machine(self, reason: str, /) -> None: ...
+
     def close_step(self, step_id: StepId, /) -> None: ...
 
     def set_run(self, run: RunConfig, /) -> None: ...
@@ -56,9 +69,8 @@ class ContributionServices:
     name: str
     pool: WorkerPool
     gradient_chunk_count: int
-    update_holds: Callable[[], object]
     on_weights_digest: Callable[[StepId, bytes], None]
-    is_in_doubt: Callable[[], bool]
+    are_weights_disputed: Callable[[], bool]
     verify_tokens: Callable[[int, ShardRange], bool]
     on_computed: Callable[["StepContribution", ShardRange], None]
 
@@ -83,6 +95,7 @@ class StepContribution:
         self.buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
         self.streamed: set[ShardRange] = set()
         """The assignments of which only some sums have been forwarded."""
+        self.started_repetitions: set[RepetitionKey] = set()
         self.verify_weights: Callable[[], None] | None = None
         """Called once the pool has copied the weights. No sum leaves until it is reset to None."""
         self._is_verifying = False
@@ -122,6 +135,12 @@ class StepContribution:
             rows = tokens.get((self.step.number, shards))
             if rows is not None and shards not in self._assigned and self.is_pending(shards):
                 self._assign_shards(shards, rows)
+        for key, repetition in self.step.repetitions.items():
+            rows = tokens.get((self.step.number, key.shards))
+            is_due = repetition.result is None and key not in self.started_repetitions
+            if is_due and rows is not None and key.step_id == self.step_id:
+                self.started_repetitions.add(key)
+                self._pool.repeat_shards(self.pool_step_id, ShardSet.from_range(*key.shards), rows)
 
     def is_pending(self, shards: ShardRange) -> bool:
         return self.results.is_pending(shards, self.is_probe(shards))
@@ -135,11 +154,6 @@ class StepContribution:
         for shards in list(self.buffered_sums):
             self._cancel_shards(shards)
 
-    def discard_streamed_sums(self) -> None:
-        """No later epoch may get the first sums of an assignment that is not continued."""
-        for shards in self.streamed:
-            self.results.forwarded_sums.pop(shards, None)
-
     def handle_pool_sum(self, pool_sum: CheckedPartial) -> None:
         shards, index = pool_sum.shards.get_bounds(), pool_sum.gradient_index
         if index in self._assigned.get(shards, ()):
@@ -147,30 +161,34 @@ class StepContribution:
             self.forward_sums()
 
     def forward_sums(self) -> None:
-        """Pass the buffered sums that may leave to the all-reduce."""
+        """Pass the buffered sums that may leave to the all-reduce.
+
+        The weights and the tokens are verified before the first sum, since this peer may die before
+        the last one. A retry reads the tokens again, so they are also verified before the last one.
+        """
         all_reduce, step = self._get_all_reduce(), self.step
         if not (all_reduce and (digest := self._get_weights_digest(all_reduce.step_id))):
             return
+        if (
+            self._services.are_weights_disputed()
+            or step.is_retracted
+            or step.are_own_sums_retracted
+        ):
+            return
         for shards, sums in list(self.buffered_sums.items()):
             is_whole = len(sums) == len(self._assigned[shards])
-            is_retracted = step.is_retracted or step.are_own_sums_retracted
-            if self._services.is_in_doubt() or is_retracted:
+            # Most probes are cancelled, so their first sums would only load the links.
+            if not (is_whole or (step.allows_streaming and not self.is_probe(shards))):
                 continue
-            if not (is_whole or self._can_stream(shards)):
-                continue
-            if is_whole and not self._services.verify_tokens(step.number, shards):
-                continue
-            if is_whole and self._interrupts_stream(shards):
-                step.request_retraction()  # The next epoch has no chunk of that stream.
+            needs_check = is_whole or shards not in self.streamed
+            if needs_check and not self._services.verify_tokens(step.number, shards):
                 continue
             del self.buffered_sums[shards]
             if not step.is_complete:
                 self.results.forwarded_sums.setdefault(shards, {}).update(sums)
             self._assigned[shards].difference_update(sums)
-            step.open_stream_count += (not is_whole) - (shards in self.streamed)
             self.streamed = self.streamed - {shards} if is_whole else self.streamed | {shards}
             step.has_own_sums = True
-            self._services.update_holds()  # The sums carry the hold, or its release.
             for pool_sum in sums.values():
                 all_reduce.add_own_sum(shards, pool_sum, digest)
             if is_whole:
@@ -189,24 +207,6 @@ class StepContribution:
         is_probe = self.is_probe(shards)
         self.results.abandoned.add((shards, is_probe))
         return [] if is_probe else [Failure(self._services.name, self.step_id, shards, message)]
-
-    def _list_competitors(self, shards: ShardRange) -> list[str]:
-        """Return the labs whose assignments repeat some of `shards`, or are repeated by them."""
-        own = ShardAssignment(self._services.name, shards)
-        planned = self.step.plan.assignments if self.step.plan else ()
-        others = (a for a in planned if a != own and not a.is_probe)
-        return [a.name for a in others if is_overlapping(a.shards, shards)]
-
-    def _can_stream(self, shards: ShardRange) -> bool:
-        """No stream begins that a competitor could interrupt."""
-        can_begin = not (self.is_probe(shards) or self._list_competitors(shards))
-        return self.step.allows_streaming and (can_begin or shards in self.streamed)
-
-    def _interrupts_stream(self, shards: ShardRange) -> bool:
-        """Return whether the sums of `shards` could complete a late lab's unchecked first ones."""
-        holders = {name for name, _ in self.step.holds.known.open_ids}
-        is_repeat = self.step.allows_streaming and shards not in self.streamed
-        return is_repeat and not holders.isdisjoint(self._list_competitors(shards))
 
     def _get_all_reduce(self) -> AllReduce | None:
         if self.step_id is None or self.step.is_committed:
@@ -233,8 +233,6 @@ class StepContribution:
             self._cancel_shards(other)
         all_reduce, all_indices = self._get_all_reduce(), range(self._services.gradient_chunk_count)
         indices = all_reduce.list_unfinished() if all_reduce else all_indices
-        if indices and self._list_competitors(shards):
-            indices = all_indices  # A new epoch may replace the finished chunks.
         if indices and not self.step.is_committed:
             self._assigned[shards] = set(indices)
             self._pool.assign(self.pool_step_id, ShardSet.from_range(*shards), tokens, indices)

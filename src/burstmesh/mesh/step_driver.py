@@ -2,15 +2,15 @@
 
 import itertools
 import logging
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 from functools import partial
 
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.config.run import Amendments
-from burstmesh.errors import ProtocolError, UnavailableError
-from burstmesh.mesh.all_reduce import AllReduce
+from burstmesh.errors import UnavailableError
+from burstmesh.mesh.all_reduce import AllReduce, check_shard_range
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.decision import StepDecision
@@ -18,14 +18,16 @@ from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.faults import FaultMonitor
+from burstmesh.mesh.gross_errors import GrossErrorGate
 from burstmesh.mesh.member_tracker import MemberTracker
-from burstmesh.mesh.messages import Failure, FinishedChunk, Heartbeat, Plan, PoolSum, Withdrawal
+from burstmesh.mesh.messages import Failure, FinishedChunk, Heartbeat, Plan, PoolSum
 from burstmesh.mesh.overlap import StepOverlap
 from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.delivery import is_assignment_finished
 from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.planning.speed_meter import SpeedMeter
 from burstmesh.mesh.priority_jobs import PriorityJobs
+from burstmesh.mesh.repetitions import Repetitions
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
@@ -53,9 +55,7 @@ class StepDriver:
         election: Election,
         members: MemberTracker,
         faults: FaultMonitor,
-        is_restarted: bool,
     ) -> None:
-        """With `is_restarted`, other members may hold sums of this peer's previous process."""
         self._context, self._pool, self._amendments = context, pool, amendments
         self._election, self._members, self._faults = election, members, faults
         self._consensus, self._catch_up = context.consensus, context.catch_up
@@ -63,25 +63,14 @@ class StepDriver:
         self._replica = replica = context.replica
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
-        self._accused_names = ""
         self._failure_ids = itertools.count(context.settings.nonce)
-        self._may_lack_retractions = not context.consensus.state.is_recovered
-        """The disk may be an old one, which lacks a retraction that no member has heard."""
         self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce", thread_count=4)
         self._coding_jobs = PriorityJobs(runtime, "coding", thread_count=2)
         log, membership = context.store.log, context.membership
 
-        self.on_retraction: Callable[[int], None] = lambda step: None
-        """Called with the number of each step whose sums this lab retracts."""
         self.run = replica.state.run
         """The replica's, once all work under other settings has been dropped."""
-        self.steps = OpenSteps(
-            replica.head.step,
-            is_restarted,
-            context.settings.name,
-            context.settings.nonce,
-            self._create_all_reduce,
-        )
+        self.steps = OpenSteps(replica.head.step, self._create_all_reduce)
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.speed = SpeedMeter(context, self.steps.get_plans)
 
@@ -100,7 +89,17 @@ class StepDriver:
         )
         self.contribution.set_run(self.run, 1)
         self.contribution.on_progress = self._handle_pool_progress
-        self.overlap = StepOverlap(context, self.steps, self.contribution, self.retract_step)
+        self.overlap = StepOverlap(context, self.steps, self.contribution)
+        self.repetitions = Repetitions(
+            context, pool, self.steps, self.contribution, self._is_in_window, self.decide_step
+        )
+        self.gate = GrossErrorGate(
+            context,
+            self.steps,
+            lambda: self.contribution.get_capacity().worker_count,
+            self.repetitions.handle_request,
+            self.decide_step,
+        )
         self.decision = StepDecision(
             runtime,
             log,
@@ -144,6 +143,7 @@ class StepDriver:
     def start_step(self) -> None:
         """Move every component to the step after the replica's committed one."""
         self._follow_run()
+        self.gate.handle_commit()
         self.steps.close_steps(self._replica.head.step)
         self._catch_up.handle_commit()
         self.decision.start_step()
@@ -160,15 +160,13 @@ class StepDriver:
         self._follow_epochs()
         has_amendments = self._select_amendments()
         self.contribution.forward_sums()
-        if self.contribution.update_holds():
-            self._context.schedule_heartbeat()
         if replica.fault and not catch_up.download:
             replica.restore_state()
         elif not (self.is_finished or catch_up.continue_download() or replica.fault):
             is_due = has_amendments and self.is_step_expected
             if is_due:
-                record = self.decision.get_record()
-                self.overlap.update_pool(self.last_step, record.step if record else 0)
+                self._check_gradient()
+                self.overlap.update_pool(self.last_step)
             if is_due and not (replica.fault or self._has_unsaved_announcements()):
                 self.decision.advance_step(self.steps.get_step(replica.step))
         self._context.vote_writer.flush()
@@ -183,8 +181,17 @@ class StepDriver:
             self.adopt_plan(self._recomputation.create_plan())
         if not catch_up.download:
             self._replica.write_requested_snapshot()
-        self._check_holds()
+        self.repetitions.expire_requests()
         self.decide_step()
+
+    def handle_fault(self) -> None:
+        """Drop all work, and retract the streams that the replica's fault has interrupted."""
+        for work in self.contribution.open_steps:
+            if work.streamed:
+                self.retract_step(work.step, "this peer restores its state after a fault")
+        self.contribution.cancel_work()
+        for step in self.steps:
+            step.discard_sums()
 
     def handle_log_repair(self) -> None:
         self._faults.loss_halt.judge_step(self.run, self._replica.head.step)
@@ -221,18 +228,8 @@ class StepDriver:
             self.steps.get_all_reduce(step_id).handle_message(sender, message, packed)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        def list_conditions() -> list[tuple[bool, ...]]:
-            return [(s.is_retracted, s.is_complete and s.holds.is_held) for s in self.steps]
-
-        previous_conditions, previous_withdrawals = list_conditions(), self._list_withdrawals()
         self.steps.handle_heartbeat(sender, heartbeat)
-        if self._accused_names:
-            self.retract_sums(self._accused_names, ())
-        elif self._may_lack_retractions:
-            self._retract_inherited_steps()
-        if has_new_withdrawals := self._list_withdrawals() != previous_withdrawals:
-            self._context.schedule_heartbeat()
-        if has_new_withdrawals or list_conditions() != previous_conditions:
+        if any(step.is_retracted for step in self.steps):
             self.decide_step()
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
@@ -258,7 +255,7 @@ class StepDriver:
         divergence.withdraw_failures(list(filter(is_stale, own)))
 
     def repeat_failed_shards(self) -> None:
-        """Call this when a machine is in doubt, since its workers may have agreed on a failure."""
+        """Call this after a fault of a machine, since its workers may have agreed on a failure."""
         failed = [r for step in self.steps for r in step.own_results.values() if r.abandoned]
         for results in failed:
             results.abandoned.clear()
@@ -271,9 +268,8 @@ class StepDriver:
         known = self.steps.get_plans().get(plan.step)
         if not self._is_in_window(plan) or (known and known.version >= plan.version):
             return
-        shard_count = self.run.get_shard_count(plan.step)
-        if not all(a.shards[0] < a.shards[1] <= shard_count for a in plan.assignments):
-            raise ProtocolError(f"the plan of step {plan.step} has an invalid shard range")
+        for assignment in plan.assignments:
+            check_shard_range(self.run, plan.step, assignment.shards)
         name, speed = self._neighbors.name, self.speed.build_report()
         self._runtime.record_event(
             "plan",
@@ -290,75 +286,34 @@ class StepDriver:
         self.contribution.follow_plans()
         self._schedule_overlap()
 
-    def retract_sums(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        """`delivered_steps` are those to which the hosts have contributed in this process."""
-        self._accused_names = host_names
-        inherited = self.steps.take_inherited_steps()
-        reason = f"host {host_names} is in doubt"
-        for step in dict.fromkeys(inherited + self.steps.list_steps(delivered_steps)):
-            is_in_epoch = step.has_own_sums or step in inherited
-            if step.number in delivered_steps and step.has_own_sums:
+    def retract_sums(self, numbers: Collection[int], reason: str) -> None:
+        """Compute this lab's shards of the steps `numbers` again, unless they have committed."""
+        for step in self.steps.list_steps(numbers):
+            if step.has_own_sums:
                 self.retract_step(step, reason)
-            elif step.number in delivered_steps:  # A new epoch would only repeat other labs' work.
+            else:  # A new epoch would only repeat other labs' work.
                 step.are_own_sums_retracted = True
                 self._runtime.call_later(0, self.decide_step)
-                if step.has_earlier_own_sums:
-                    self.on_retraction(step.number)
-            if step in inherited:
-                self._withdraw_inherited_sums(step, reason)
-            if self._is_proposed(step) and (is_in_epoch or step.has_earlier_own_sums):
-                logger.error(
-                    "step %d may include a wrong result of host %s", step.number, host_names
-                )
-
-    def repeat_retractions(self, numbers: Collection[int]) -> None:
-        """`numbers` are the steps that this peer's previous process has retracted."""
-        for step in self.steps.list_steps(numbers):
-            self._withdraw_inherited_sums(step, "this peer did so before its restart")
 
     def retract_step(self, step: MeshStep, reason: str) -> None:
         """A proposed record may already be chosen, so it keeps its gradient."""
         step.are_own_sums_retracted = True
-        self.on_retraction(step.number)
         if not step.is_retracted:
             logger.warning(RETRACTION_WARNING, step.number, reason)
             step.request_retraction()
             self._runtime.call_later(0, self.decide_step)
 
-    def _withdraw_inherited_sums(self, step: MeshStep, reason: str) -> None:
-        self.on_retraction(step.number)
-        if not step.is_retracted:
-            logger.warning(RETRACTION_WARNING, step.number, reason)
-        step.retract_inherited_sums()
-        self._runtime.call_later(0, self.decide_step)
-        self._runtime.call_later(0, self._context.schedule_heartbeat)
+    def _check_gradient(self) -> None:
+        """Run the gate, and let the pool return to the next step if a repetition needs that.
 
-    def _list_withdrawals(self) -> set[tuple[int, Withdrawal]]:
-        return {(step.number, w) for step in self.steps for w in step.holds.known.withdrawals}
-
-    def _apply_withdrawals(self, step: MeshStep) -> None:
-        """Request a new epoch if this one has a withdrawn sum. Every proposal follows this check.
-
-        A record's chunks return in each epoch, so they count only for a new proposal.
+        The gradient of a record has passed the gate of the leader that proposed it.
         """
-        can_propose = self._consensus.is_leader and not self._is_proposed(step)
-        for name, epoch in step.holds.list_due_withdrawals(includes_unknown=can_propose):
-            if epoch > step.epoch:
-                logger.info("step %d: %s withdraws its sums after a restart", step.number, name)
-                step.request_epoch(epoch)
-        if can_propose and step.retract_record_chunks():
-            logger.info("step %d: discarding the chunks of a dropped proposal", step.number)
-
-    def _retract_inherited_steps(self) -> None:
-        """Until this peer has recovered, each member's first heartbeat can show further ones."""
-        self._may_lack_retractions = not self._consensus.state.is_recovered
-        for step in self.steps.take_inherited_steps():
-            logger.debug("step %d: withdrawing any sums, since this disk may be old", step.number)
-            step.retract_inherited_sums()
-
-    def _is_proposed(self, step: MeshStep) -> bool:
-        record = self.decision.get_record()
-        return record is not None and record.step == step.number
+        replica, step = self._replica, self.steps.get_step(self._replica.step)
+        is_new = not self.decision.get_record() and self._context.store.log.head.step < step.number
+        self.gate.check_gradient(can_propose=is_new and self._consensus.is_leader)
+        has_moved_on = replica.published_step > step.number and not replica.state.versions
+        if is_new and has_moved_on and step.has_required_repetition:
+            self._restart_step(step)
 
     def _handle_pool_progress(self) -> None:
         """The others defer later sums until they hear of it, and a busy peer's ticks are rare."""
@@ -369,19 +324,6 @@ class StepDriver:
     def _schedule_overlap(self) -> None:
         if self._replica.get_stored_versions():
             self._runtime.call_later(0, self.decide_step)
-
-    def _check_holds(self) -> None:
-        """Every peer times the holds, so that a new leader does not wait for them again."""
-        now, received = self._runtime.get_time(), self._neighbors.received
-        live_names = set(received).union(*(h.links.live_members for h in received.values()))
-        for step in self.steps:
-            ids = {name: h.get_step_report(step.number).own_hold_id for name, h in received.items()}
-            reason = step.holds.find_expiry(
-                ids, live_names, step.is_complete, now, self._neighbors.timeout_s
-            )
-            if reason and self._consensus.is_leader and not self._is_proposed(step):
-                logger.warning("step %d: computing it again, since %s", step.number, reason)
-                step.request_retraction()
 
     def _follow_members(self) -> None:
         self._members.advance_consensus()
@@ -425,13 +367,9 @@ class StepDriver:
         """Start the next epoch of each retracted step, and drop the work that depends on it."""
         for step in self.steps:
             work = next((w for w in self.contribution.open_steps if w.step is step), None)
-            self._apply_withdrawals(step)
-            if not step.is_retracted and self.contribution.has_interrupted_stream(step):
-                logger.info("step %d: withdrawing the sums of an unfinished stream", step.number)
-                step.request_retraction()
             if not step.is_retracted:
-                is_doubted, step.are_own_sums_retracted = step.are_own_sums_retracted, False
-                if is_doubted and work:
+                is_discarded, step.are_own_sums_retracted = step.are_own_sums_retracted, False
+                if is_discarded and work:
                     work.discard_buffered_sums()
                     self.contribution.resume_work()
                 continue
@@ -471,7 +409,6 @@ class StepDriver:
             self._neighbors,
             step_id,
             step.epoch,
-            step.holds,
             self._all_reduce_jobs,
             self._coding_jobs,
             self.speed.merge_timer,
@@ -498,8 +435,6 @@ class StepDriver:
         self._replica.add_chunk(step_id.step, digests[gradient_index], packed)
         if all_reduce.is_complete and (step := self.steps.find_step(step_id.step)):
             step.is_complete = True
-            if step.holds.is_held:
-                self._context.schedule_heartbeat()
         if is_next := step_id == self._replica.next_step_id:
             self._measure_chunk(all_reduce, gradient_index)
         if all_reduce.is_complete and (is_next or step_id in self._replica.get_stored_versions()):

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from burstmesh.data.shard_rows import ShardRow
 
@@ -41,7 +42,9 @@ class NormSummary(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def geometric_mean(self) -> float:
-        return math.exp(self.log_sum / self.shard_count) if self.shard_count else 0.0
+        if not self.shard_count:
+            return 0.0
+        return math.exp(min(self.log_sum / self.shard_count, math.log(MAX_NORM)))
 
 
 class RepeatedTerm(NamedTuple):
@@ -72,6 +75,11 @@ def merge_summaries(summaries: Sequence[NormSummary]) -> NormSummary:
         sum(summary.log_sum for summary in summaries),
         select_largest_terms(term for summary in summaries for term in summary.largest_terms),
     )
+
+
+def set_lab_name(summary: NormSummary, lab_name: str) -> NormSummary:
+    terms = tuple(replace(term, lab_name=lab_name) for term in summary.largest_terms)
+    return replace(summary, largest_terms=terms)
 
 
 def select_largest_terms(terms: Iterable[TermNorm]) -> tuple[TermNorm, ...]:

@@ -1,8 +1,8 @@
 """An exhaustive check of open steps: their versions, a retraction, an amendment and restarts.
 
 Three members run the real transition, snapshots and rules of mesh/pipeline.py. Two have a pool, and
-the first pool's host miscomputes until it is accused. A majority's choice, a sum's delivery and a
-retraction are atomic here: model_check.py and the simulator cover their messages.
+the first pool's host miscomputes until it is quarantined. A majority's choice, a sum's delivery and
+a retraction are atomic here: model_check.py and the simulator cover their messages.
 """
 
 import copy
@@ -34,7 +34,7 @@ from burstmesh.training.partial import StepId
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 
-Event: TypeAlias = Literal["amendment", "accusation", "restart", "pool_loss"]
+Event: TypeAlias = Literal["amendment", "quarantine", "restart", "pool_loss"]
 EVENTS: frozenset[Event] = frozenset(get_args(Event))
 
 _LAYOUT = build_layout(1, is_tied=False)
@@ -74,7 +74,7 @@ class _Mesh(NamedTuple):
     records: tuple[_Record, ...] = ()
     sums: frozenset[_Sum] = frozenset()
     delivered_steps: frozenset[int] = frozenset()
-    """Those with a term of the faulty host, as far as its peer's process knows."""
+    """Those with a term of the faulty host."""
 
     def replace_member(self, index: int, member: _Member) -> "_Mesh":
         return self._replace(members=(*self.members[:index], member, *self.members[index + 1 :]))
@@ -164,7 +164,7 @@ class PipelineChecker:
             step_ids, member.pool_step, lambda step_id: bool(list_missing(step_id))
         )
         if selected and (missing := list_missing(step_id := selected[0])):
-            is_faulty = index == 0 and "accusation" in mesh.pending_events
+            is_faulty = index == 0 and "quarantine" in mesh.pending_events
             if is_faulty:
                 first_step = self._runs[member.is_amended].get_version_step(step_id.step)
                 steps = (s for s in (*mesh.delivered_steps, step_id.step) if s >= first_step)
@@ -179,18 +179,16 @@ class PipelineChecker:
             if event == "restart":
                 member = mesh.members[0]
                 member = _Member(self._get_restored(member.checksum), member.is_amended)
-                mesh = mesh.replace_member(0, member)._replace(delivered_steps=frozenset())
-            yield event, self._retract_sums(mesh) if event == "accusation" else mesh
+                mesh = mesh.replace_member(0, member)
+            yield event, self._retract_sums(mesh) if event == "quarantine" else mesh
 
     def _has_happened(self, mesh: _Mesh, event: Event) -> bool:
         return event in self._events and event not in mesh.pending_events
 
     def _retract_sums(self, mesh: _Mesh) -> _Mesh:
         committed_step = self._states[mesh.members[0].checksum].step
-        is_restarted = self._has_happened(mesh, "restart")
-        steps = OpenSteps(committed_step, is_restarted, "", 0, cast(CreateAllReduce, None))
-        doubted_steps = steps.take_inherited_steps() + steps.list_steps(mesh.delivered_steps)
-        numbers = {step.number for step in doubted_steps}
+        steps = OpenSteps(committed_step, cast(CreateAllReduce, None))
+        numbers = {step.number for step in steps.list_steps(mesh.delivered_steps)}
         members = tuple(
             m._replace(candidate=None) if self._states[m.checksum].step + 1 in numbers else m
             for m in mesh.members
@@ -200,8 +198,8 @@ class PipelineChecker:
 
     def _choose_record(self, mesh: _Mesh, record: _Record) -> _Mesh:
         records, step = (*mesh.records, record), len(mesh.records) + 1
-        if self._has_happened(mesh, "accusation") and any(s.is_faulty for s in record.sums):
-            raise ViolationError("P2", f"step {step} has a term of an accused host")
+        if self._has_happened(mesh, "quarantine") and any(s.is_faulty for s in record.sums):
+            raise ViolationError("P2", f"step {step} has a term of a quarantined host")
         self._get_history(records)
         sums = frozenset(s for s in mesh.sums if s.step_id.step > step)
         return mesh._replace(
