@@ -33,18 +33,18 @@ class TermNorm(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 
 class NormSummary(msgspec.Struct, frozen=True, array_like=True):
-    shard_count: int = 0
-    """Shards with a norm of 0, such as those without targets, are omitted."""
+    weight: int = 0
+    """The sum of the shards' `get_shard_weight`. Shards with a norm of 0 are omitted."""
     log_sum: float = 0.0
-    """The sum of the natural logarithms of the shards' `scale_norm`."""
+    """The sum of the natural logarithms of their `scale_norm`, each multiplied by that weight."""
     largest_terms: tuple[TermNorm, ...] = ()
     """At most LARGEST_TERM_COUNT, in descending order."""
 
     @property
     def geometric_mean(self) -> float:
-        if not self.shard_count:
+        if not self.weight:
             return 0.0
-        return math.exp(min(self.log_sum / self.shard_count, math.log(MAX_NORM)))
+        return math.exp(min(self.log_sum / self.weight, math.log(MAX_NORM)))
 
 
 class RepeatedTerm(NamedTuple):
@@ -58,20 +58,24 @@ RepetitionResult: TypeAlias = tuple[RepeatedTerm, ...]
 """By gradient index. It is empty if the gradient or the loss was not finite."""
 
 
-def scale_norm(norm: float, row: ShardRow, is_loss: bool) -> float:
-    """Return the norm of a shard's weighted gradient chunk or loss, in comparable units.
+def get_shard_weight(row: ShardRow) -> int:
+    """Return the shard's targets, at least 1. Short answers soon have norms near 0."""
+    return max(row.target_count, 1)
 
-    The result depends neither on the step's loss weight nor, on average, on the shard's targets.
+
+def scale_norm(norm: float, row: ShardRow) -> float:
+    """Return `norm`, of a shard's gradient chunk or loss, over the root of the shard's targets.
+
+    `norm` includes the step's loss weight, and the result does not.
     """
-    target_count = max(row.target_count, 1)
-    scaled = norm / (row.loss_weight or 1.0) / (target_count if is_loss else target_count**0.5)
+    scaled = norm / (row.loss_weight or 1.0) / math.sqrt(get_shard_weight(row))
     return scaled if scaled < MAX_NORM else MAX_NORM
 
 
 def merge_summaries(summaries: Sequence[NormSummary]) -> NormSummary:
     """Return the summary of the sum of partials with disjoint shard sets."""
     return NormSummary(
-        sum(summary.shard_count for summary in summaries),
+        sum(summary.weight for summary in summaries),
         sum(summary.log_sum for summary in summaries),
         select_largest_terms(term for summary in summaries for term in summary.largest_terms),
     )
