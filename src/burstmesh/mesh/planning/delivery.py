@@ -3,7 +3,7 @@
 A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader counts
 the chunks that each link still owes. A link that keeps delivering them is never lost. One that does
 not is timed while a majority with workers has nothing left to exchange, and could continue alone.
-Chunks of later steps may precede the owed ones in the recipient's queue, so they count as progress.
+Other chunks may precede the owed ones at either end or at a relay, so any link's count as progress.
 """
 
 import logging
@@ -34,9 +34,9 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Stall:
     owed_count: int
-    later_count: int
+    total_count: int
     reported_at: float
-    """At the last progress: the link's owed chunks, and its recipient's later chunks and clock."""
+    """At the last progress: the link's owed chunks, all peers' chunks, the recipient's clock."""
     duration_s: float = 0.0
 
 
@@ -79,18 +79,18 @@ class DeliveryMonitor:
         step_s = age_s - max((stall.duration_s for stall in stalls), default=0.0)
         limit_s = max(self._min_stall_s, step_s / 2)
         min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
-        min_later_count = min_progress * sum(map(len, plan.owners.values()))
-        later_counts = {n: count_received_chunks(h, plan.step + 1) for n, h in peers.items()}
+        min_total_count = min_progress * sum(map(len, plan.owners.values()))
+        total_count = sum(count_received_chunks(h, plan.step) for h in peers.values())
         for link, count in owed_counts.items():
-            stall, later_count = self._stalls.get(link), later_counts[link[1]]
+            stall = self._stalls.get(link)
             if (
                 stall
                 and 0 <= stall.owed_count - count < min_progress * stall.owed_count
-                and later_count - stall.later_count < min_later_count
+                and total_count - stall.total_count < min_total_count
             ):
                 stall.duration_s += elapsed_s
             else:
-                self._stalls[link] = _Stall(count, later_count, peers[link[1]].links.sent_at)
+                self._stalls[link] = _Stall(count, total_count, peers[link[1]].links.sent_at)
         # A busy recipient reports rarely, so only the time that it has reported counts.
         durations_s = {
             link: min(stall.duration_s, peers[link[1]].links.sent_at - stall.reported_at)
