@@ -1,73 +1,84 @@
-"""The peers compare their canary answers."""
+"""The peers compare their canary answers and their weights digests."""
 
 import pytest
 
 from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
-from tests.support.lab_model import Lab, ModelMesh
+from tests.mesh.test_gross_errors import ROLES
+from tests.support.norm_model import start_mesh
 
 
-def start_mesh(lab_count):
-    """Each peer reports `answers[name]` for every step that it starts."""
-    mesh = ModelMesh([Lab(is_streaming=True) for _ in range(lab_count)], 128 * lab_count)
-    answers = {peer.name: (b"right", b"int8") for peer in mesh.peers}
-    for peer in mesh.peers:
+def report_answers(mesh, answers):
+    """Let each peer in `answers` report that answer and variant for every step that it starts."""
+    for peer in answers:
 
         def report_answer(peer=peer):
             step = peer.node.contribution.working_step
-            peer.node.doubts.handle_pool_canary(step, *answers[peer.name])
+            peer.node.pool_checks.handle_pool_canary(step, *answers[peer])
 
         def handle_event(name, peer=peer, report_answer=report_answer):
             if name == "step_start":
                 peer.process.call_later(0.5, report_answer)
 
         peer.on_event = handle_event
-    mesh.run_steps(2)
-    mesh.world.run_until(lambda: False, 2.0)
-    return mesh, answers
+    mesh.run_steps(4)
 
 
-def list_faulty_names(mesh):
-    return [peer.name for peer in mesh.peers if peer.node.replica.fault_count]
+def list_faulty_peers(peers):
+    return [peer for peer in peers if peer.node.replica.fault_count]
 
 
-@pytest.mark.parametrize("is_leader", [False, True])
-def test_an_outvoted_peer_is_faulty_and_computes_again_once_it_agrees(is_leader):
-    mesh, answers = start_mesh(3)
-    peer = next(peer for peer in mesh.peers if peer.node.consensus.is_leader == is_leader)
-    answers[peer.name] = (b"wrong", b"int8")
-    mesh.run_steps(1)
-    last_step = mesh.step + 3
+def change_weights_digest(peer):
+    """Return a function that ends the fault. The second conversion is equally wrong."""
+    pool, replica = peer.node.contribution._pool, peer.node.replica
+    get_digest = pool.get_weights_digest
+    pool.get_weights_digest = lambda step_id: get_digest(step_id) and b"wrong"
+    replica.get_second_digest = lambda step_id: None
+    return lambda: delattr(pool, "get_weights_digest")
 
-    def is_done():
-        assert not any(step.has_own_sums for step in peer.node.steps if step.number > mesh.step)
-        return mesh.step >= last_step
 
-    assert mesh.world.run_until(is_done, 300)
-    assert list_faulty_names(mesh) == [peer.name]
-    answers[peer.name] = (b"right", b"int8")
+@ROLES
+def test_a_peer_whose_canary_most_labs_contradict_quarantines_its_machine(monkeypatch, peer_index):
+    mesh, peers = start_mesh(monkeypatch)
+    faulty = peers[peer_index]
+    report_answers(mesh, {p: (b"wrong" if p is faulty else b"right", b"int8") for p in peers})
+    for peer in peers:
+        assert set(peer.lab.quarantines) == ({"peer"} if peer is faulty else set())
+    assert faulty.node.pool_checks.is_canary_disputed()
+
+
+@pytest.mark.parametrize("lab_count", [2, 3])
+def test_a_tie_of_canary_answers_only_alerts(monkeypatch, caplog, lab_count):
+    """A third lab has no answer, as if it only voted."""
+    mesh, peers = start_mesh(monkeypatch, lab_count)
+    report_answers(mesh, {peers[0]: (b"right", b"int8"), peers[1]: (b"wrong", b"int8")})
+    assert f"{peers[1].name} contradicts this peer's canary digest" in caplog.text
+    assert not (list_faulty_peers(peers) or any(peer.lab.quarantines for peer in peers))
+    assert not mesh.world.counters["retraction"]
+
+
+def test_answers_under_different_settings_are_not_compared(monkeypatch):
+    mesh, peers = start_mesh(monkeypatch)
+    report_answers(mesh, dict.fromkeys(peers, (b"a", b"int8")) | {peers[1]: (b"b", b"mixed")})
+    assert not any(p.lab.quarantines or p.node.pool_checks.is_canary_disputed() for p in peers)
+
+
+@ROLES
+def test_a_peer_with_outvoted_weights_computes_again_once_it_agrees(monkeypatch, peer_index):
+    mesh, peers = start_mesh(monkeypatch)
+    peer = peers[peer_index]
+    end_fault = change_weights_digest(peer)
+    mesh.run_steps(4)
+    assert list_faulty_peers(peers) == [peer]
+    assert not mesh.plans[mesh.step].count_shards(peer.name)
+    end_fault()
     mesh.run_steps(4)
     assert mesh.plans[mesh.step].count_shards(peer.name)
 
 
-def test_two_labs_that_disagree_commit_nothing_until_they_agree():
-    mesh, answers = start_mesh(2)
-    answers["p01"] = (b"wrong", b"int8")
-    mesh.run_steps(1)
-    step = mesh.step
-    named_count = 0
-    for _ in range(150):  # After each tie, the peers restore their state and elect a leader.
-        assert not mesh.world.run_until(lambda: mesh.step > step, TIE_TIMEOUT_S / 10)
-        states = [peer.describe_state() for peer in mesh.peers]
-        assert all("canary digest" in state or "no majority" in state for state in states)
-        named_count += all("this peer's canary digest" in state for state in states)
-    assert named_count > 140
-    assert all("this peer's canary digest" in peer.describe_state() for peer in mesh.peers)
-    answers["p01"] = answers["p00"]
+def test_two_labs_with_different_weights_commit_nothing_until_they_agree(monkeypatch):
+    mesh, peers = start_mesh(monkeypatch, 2)
+    end_fault, step = change_weights_digest(peers[1]), mesh.step + 1  # That one has its digest.
+    assert not mesh.world.run_until(lambda: mesh.step > step, 15 * TIE_TIMEOUT_S)
+    assert all("this peer's weights digest" in peer.describe_state() for peer in peers)
+    end_fault()
     mesh.run_steps(2)
-
-
-def test_answers_under_different_settings_are_not_compared():
-    mesh, answers = start_mesh(3)
-    answers["p01"] = (b"other", b"mixed")
-    mesh.run_steps(3)
-    assert not list_faulty_names(mesh)

@@ -39,7 +39,9 @@ class WorkerPool(Protocol):
 
     def cancel(self, step_id: StepId, shards: ShardSet, /) -> None: ...
 
-    def repeat_shards(self, step_id: StepId, shards: ShardSet, tokens: Tokens, /) -> None: ...
+    def repeat_shards(
+        self, step_id: StepId, shards: ShardSet, tokens: Tokens, is_required: bool, /
+    ) -> None: ...
 
     def handle_remote_repetition(
         self, step_id: StepId, shards: ShardSet, result: RepetitionResult, /
@@ -95,7 +97,8 @@ class StepContribution:
         self.buffered_sums: dict[ShardRange, dict[int, CheckedPartial]] = {}
         self.streamed: set[ShardRange] = set()
         """The assignments of which only some sums have been forwarded."""
-        self.started_repetitions: set[RepetitionKey] = set()
+        self.started_repetitions: dict[RepetitionKey, bool] = {}
+        """With whether the pool knows that each is required."""
         self.verify_weights: Callable[[], None] | None = None
         """Called once the pool has copied the weights. No sum leaves until it is reset to None."""
         self._is_verifying = False
@@ -137,10 +140,14 @@ class StepContribution:
                 self._assign_shards(shards, rows)
         for key, repetition in self.step.repetitions.items():
             rows = tokens.get((self.step.number, key.shards))
-            is_due = repetition.result is None and key not in self.started_repetitions
+            is_required, was_required = repetition.is_required, self.started_repetitions.get(key)
+            is_due = repetition.result is None and was_required not in (True, is_required)
             if is_due and rows is not None and key.step_id == self.step_id:
-                self.started_repetitions.add(key)
-                self._pool.repeat_shards(self.pool_step_id, ShardSet.from_range(*key.shards), rows)
+                self.started_repetitions[key], shard_set = (
+                    is_required,
+                    ShardSet.from_range(*key.shards),
+                )
+                self._pool.repeat_shards(self.pool_step_id, shard_set, rows, is_required)
 
     def is_pending(self, shards: ShardRange) -> bool:
         return self.results.is_pending(shards, self.is_probe(shards))
