@@ -69,7 +69,7 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.digest_comments import format_source_comments
-from burstmesh.directory.host_evidence import copy_latest_evidence
+from burstmesh.directory.fault_record_file import copy_fault_records
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
@@ -227,7 +227,7 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
-            copy_latest_evidence(source, directory, find_copy_directory(source))
+            copy_fault_records(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
                 run = replace(identity.run, data=replace(identity.run.data, manifest=manifest))

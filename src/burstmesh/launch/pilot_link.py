@@ -32,8 +32,6 @@ class PilotServer:
         self._uninformed_links: set[Link] = set()
         self._host_plan: HostPlan | None = None
 
-    def count_links(self) -> int:
-        return len(self._uninformed_links)
 
     def announce_host_plan(self, plan: HostPlan) -> None:
         if plan != self._host_plan:

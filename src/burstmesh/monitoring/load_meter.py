@@ -10,7 +10,7 @@ from burstmesh.mesh.messages import LoadReport
 from burstmesh.mesh.node import MeshNode
 from burstmesh.runtime import Link, Runtime
 
-BACKGROUND_THREADS = ("canary", "http", "manifest", "scrub", "snapshot", "state-cache", "verifier")
+BACKGROUND_THREADS = ("canary", "http", "manifest", "scrub", "snapshot", "state-cache")
 """An ordinary step does not wait for these."""
 
 

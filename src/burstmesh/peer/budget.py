@@ -1,4 +1,4 @@
-"""Holds a peer and its verifier to one memory budget, for each model that its run has."""
+"""Holds a peer to one memory budget, for each model that its run has."""
 
 import contextlib
 import logging
@@ -32,6 +32,7 @@ from burstmesh.peer.memory_use import (
     check_budget,
     estimate_first_start_bytes,
     estimate_peer_memory,
+    estimate_worker_bytes,
 )
 from burstmesh.peer.startup_checks import list_accepted_amendments
 from burstmesh.runtime import Runtime
@@ -53,10 +54,9 @@ logger = logging.getLogger(__name__)
 
 class ModelSizing(NamedTuple):
     plan: MemoryPlan
-    """That of the workers and the verifier."""
+    """That of the workers."""
     memory: PeerMemory
     budget_bytes: int
-    """Of the peer and its verifier."""
 
     @property
     def spilled_bytes(self) -> int:
@@ -64,7 +64,7 @@ class ModelSizing(NamedTuple):
 
     @property
     def limit_bytes(self) -> int:
-        return memory_budget.get_allocator_limit(self.budget_bytes, self.memory.reserved_bytes)
+        return memory_budget.get_allocator_limit(self.budget_bytes, self.memory.process_bytes)
 
 
 class PeerBudget:
@@ -118,7 +118,7 @@ class PeerBudget:
         self.sizing = min(sizings, key=_rank_sizing)
         """That of the known model which leaves the least memory."""
         self.allocator = memory_budget.create_memory_budget(
-            directory, self.sizing.budget_bytes, self.sizing.memory.reserved_bytes
+            directory, self.sizing.budget_bytes, self.sizing.memory.process_bytes
         )
 
     def admit_model(self, run: RunConfig, step: int) -> MemoryPlan:
@@ -127,7 +127,7 @@ class PeerBudget:
         if not self.allocator.lower_limit(sizing.limit_bytes):
             raise InputError(
                 f"{_describe_model(run, step)}: the peer's memory budget of "
-                f"{format_size(sizing.budget_bytes)} cannot hold its verifier beside the state "
+                f"{format_size(sizing.budget_bytes)} cannot hold its canary beside the state "
                 "that is in memory; restart the peer, which then streams more from its disk"
             )
         self.sizing = min(self.sizing, sizing, key=_rank_sizing)
@@ -175,7 +175,7 @@ class PeerBudget:
                 raise InputError(f"{error}; raise launcher.worker_memory in peer.toml") from None
             engine = create_engine(run.apply_model_amendments(step))
         local_count = self._config.pool.workers if launcher.kind == "local" else 0
-        memory = estimate_peer_memory(run, engine, plan, self._member_count, local_count > 0)
+        memory = estimate_peer_memory(run, engine, self._member_count, local_count > 0)
         subject = _describe_model(run, step) if is_amended else "this model"
         limit_bytes = memory_budget.get_memory_limit_bytes()
         min_bytes = max(memory.min_budget_bytes, self._start_bytes)
@@ -184,9 +184,9 @@ class PeerBudget:
                 budget_bytes := min(limit_bytes, self._requested_bytes), min_bytes, subject
             )
             return ModelSizing(plan, memory, budget_bytes)
-        # A local worker needs about as much as the verifier. None runs during a peer's start.
-        worker_bytes = self._worker_count * memory.verifier_bytes
-        peer_bytes = memory.get_min_running_bytes(engine.base_bytes)
+        # No local worker runs during a peer's start.
+        worker_bytes = self._worker_count * estimate_worker_bytes(run, engine, plan, self._member_count)
+        peer_bytes = memory.get_min_running_bytes()
         running_bytes = self._peer_count * peer_bytes + worker_bytes
         start_bytes = max(min_bytes, self._peer_count * self._start_bytes)
         if limit_bytes < (needed_bytes := max(running_bytes, start_bytes)):

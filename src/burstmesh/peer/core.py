@@ -10,11 +10,12 @@ from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.mesh.step_contribution import WorkerPool
-from burstmesh.peer.evidence_replica import EvidenceReplica
-from burstmesh.pool.evidence import EvidenceStorage
+from burstmesh.peer.exclusion_replica import ExclusionReplica
+from burstmesh.pool.fault_records import FaultRecordStorage
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.budget import MemoryPlan
@@ -28,7 +29,7 @@ class PoolSetup:
     launcher: Launcher | None
     shared_memory: SharedMemory
     peer_compute: PeerCompute
-    evidence_storage: EvidenceStorage | None = None
+    fault_record_storage: FaultRecordStorage | None = None
 
 
 class PeerCore:
@@ -59,21 +60,11 @@ class PeerCore:
             pool_setup.shared_memory,
             self,
             pool_setup.peer_compute,
-            pool_setup.evidence_storage,
+            pool_setup.fault_record_storage,
         )
         pool = external_pool or self.pool
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
-        self.node.get_pool_medians = lambda: self.pool.norms.reports
-        self.pool.norms.list_remote_reports = lambda: [
-            report for h in self.node.neighbors.reachable.values() for report in h.pool.medians
-        ]
-        EvidenceReplica(self.node, self.pool.manager, membership.own_member)
-        # No member may have heard the previous process's retractions.
-        ledger = self.pool.manager.ledger
-        self.node.driver.repeat_retractions(ledger.evidence.retracted_steps)
-        if host_names := ledger.evidence.list_accused_names():
-            self.handle_pool_accusation(", ".join(host_names), ())
-        self.node.driver.on_retraction = ledger.add_retraction
+        ExclusionReplica(self.node, self.pool, membership.own_member)
 
     def describe_wait(self) -> str:
         return describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")
@@ -84,18 +75,22 @@ class PeerCore:
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         self.node.driver.handle_pool_failure(step_id, shards, message)
 
-    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        self.node.driver.retract_sums(host_names, delivered_steps)
-        self.node.driver.repeat_failed_shards()
+    def handle_pool_quarantine(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        self.node.pool_checks.handle_pool_quarantine(host_names, delivered_steps)
+
+    def handle_pool_repetition(
+        self, step_id: StepId, shards: ShardSet, result: RepetitionResult
+    ) -> None:
+        self.node.repetitions.handle_pool_repetition(step_id, shards, result)
+
+    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
+        return self.node.repetitions.request_repetition(step_id, shards)
 
     def handle_pool_fault(self, description: str) -> None:
-        self.node.doubts.handle_pool_fault(description)
-
-    def handle_pool_hold(self, is_held: bool) -> None:
-        self.node.doubts.handle_pool_hold(is_held)
+        self.node.pool_checks.handle_pool_fault(description)
 
     def handle_pool_canary(self, step: int, answer: bytes, variant: bytes = b"") -> None:
-        self.node.doubts.handle_pool_canary(step, answer, variant)
+        self.node.pool_checks.handle_pool_canary(step, answer, variant)
 
     def is_canary_disputed(self) -> bool:
-        return "canary" in self.node.doubts.cross_check.list_disputed_kinds()
+        return self.node.pool_checks.is_canary_disputed()

@@ -25,45 +25,38 @@ _READ_COPY_COUNT = 6
 
 
 class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
-    """The peak of each part in a usual step. Spill files can hold all but the last two."""
+    """The peak of each part in a usual step. Spill files can hold all but the last."""
 
     state_bytes: int
     versions_bytes: int
     """Those of the committed state, and that of the evaluated gradient."""
     directions_bytes: int
     pool_bytes: int
-    """The deltas, the copy for audits, and published weights that are no stored version."""
+    """The deltas, and published weights that are no stored version."""
     sums_bytes: int
     process_bytes: int
     """The modules, the threads' workspaces, the canary and the tokens."""
-    verifier_bytes: int
 
     @property
     def total_bytes(self) -> int:
         return sum(msgspec.structs.astuple(self))
 
-    @property
-    def reserved_bytes(self) -> int:
-        return self.process_bytes + self.verifier_bytes
 
     @property
     def min_budget_bytes(self) -> int:
-        return self.reserved_bytes + 2 * memory_budget.get_window_bytes(self.reserved_bytes)
+        return self.process_bytes + 2 * memory_budget.get_window_bytes(self.process_bytes)
 
-    def get_min_running_bytes(self, module_bytes: int) -> int:
-        """Return the part of the smallest budget that a peer uses.
-
-        A small model fills no window, and `process_bytes` has room for its verifier's modules.
-        """
-        data_bytes = self.total_bytes - self.reserved_bytes
+    def get_min_running_bytes(self) -> int:
+        """Return the part of the smallest budget that a peer uses. A small model fills no window."""
+        data_bytes = self.total_bytes - self.process_bytes
         is_small = data_bytes <= memory_budget.MIN_WINDOW_BYTES // 2
-        return self.total_bytes - module_bytes if is_small else self.min_budget_bytes
+        return self.total_bytes if is_small else self.min_budget_bytes
 
     def get_spilled_bytes(self, budget_bytes: int) -> int:
         """The allocator also finds `process_bytes` in the heap that it measures."""
         spare_bytes = self.process_bytes + memory_budget.get_window_bytes(budget_bytes)
         excess_bytes = max(0, self.total_bytes + spare_bytes - budget_bytes)
-        return min(excess_bytes, self.total_bytes - self.reserved_bytes)
+        return min(excess_bytes, self.total_bytes - self.process_bytes)
 
     def get_spill_disk_bytes(self, budget_bytes: int) -> int:
         """Return the peak of the spill files' blocks, which exceeds their usual content.
@@ -101,26 +94,22 @@ def estimate_first_start_bytes(run: RunConfig, engine: Engine) -> int:
 def estimate_peer_memory(
     run: RunConfig,
     engine: Engine,
-    plan: MemoryPlan,
     member_count: int,
     has_local_workers: bool = False,
 ) -> PeerMemory:
-    """Cover all amendments of `run`. `plan` is that of the peer's workers."""
+    """Cover all amendments of `run`."""
     layout, all_settings = engine.layout, run.list_settings()
     has_delay = any(settings.optimizer.gradient_delay for settings in all_settings)
     open_count, version_bytes = 1 + has_delay, list_version_offsets(layout, run.precision)[-1]
     gradient_bytes = max(estimate_gradient_bytes(settings, layout) for settings in all_settings)
-    sum_bytes = max(
-        estimate_sum_bytes(settings, layout, settings.batch.sequences / member_count)
-        for settings in all_settings
-    )
+    sum_bytes = _estimate_own_sum_bytes(run, engine, member_count)
     exchanged_bytes = 2 * sum_bytes * (member_count - 1) // member_count
     # A lone member evaluates each gradient twice, and publishes the first result.
-    copy_count = 1 + (open_count if has_local_workers or member_count == 1 else not has_delay)
+    copy_count = open_count if has_local_workers or member_count == 1 else not has_delay
     shapes = [matrix.shape for matrix in list_muon_matrices(run, layout)]
     workspace_bytes = max((2 * math.prod(s) + 10 * min(s) ** 2 for s in shapes), default=0)
     sizes = ArenaSizes([stage.memory for stage in engine.stages])
-    # One lab may get a whole step. The pool and its audits each hold the tokens of an open step.
+    # One lab may get a whole step. The pool copies the tokens of an open step to hash them.
     token_count = max(s.get_max_shard_count() * (s.model.context_length + 2) for s in all_settings)
     return PeerMemory(
         state_bytes=sum(list_state_bytes(run, layout)),
@@ -133,6 +122,17 @@ def estimate_peer_memory(
         + sizes.shared_bytes
         + 4 * token_count * (2 * open_count + _READ_COPY_COUNT)
         + (QUEUE_COUNT + DIRECTION_QUEUE_COUNT) * workspace_bytes,
-        verifier_bytes=memory_budget.estimate_task_bytes(engine, plan)
-        + min(plan.sum_bytes, sum_bytes),
+    )
+
+
+def estimate_worker_bytes(run: RunConfig, engine: Engine, plan: MemoryPlan, member_count: int) -> int:
+    """Return the usual peak of a local worker, which maps the peer's weights."""
+    sum_bytes = _estimate_own_sum_bytes(run, engine, member_count)
+    return memory_budget.estimate_task_bytes(engine, plan) + min(plan.sum_bytes, sum_bytes)
+
+
+def _estimate_own_sum_bytes(run: RunConfig, engine: Engine, member_count: int) -> int:
+    return max(
+        estimate_sum_bytes(settings, engine.layout, settings.batch.sequences / member_count)
+        for settings in run.list_settings()
     )

@@ -14,7 +14,7 @@ from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load
 from burstmesh.data.files import report_errors
 from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
+from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
@@ -29,7 +29,7 @@ MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
 """In `data/` an empty file that never changes, and beside the digest its inode and ctime."""
-_COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, EVIDENCE_FILE_NAME)
+_COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, FAULT_RECORDS_FILE_NAME)
 
 logger = logging.getLogger(__name__)
 
@@ -207,8 +207,8 @@ class MemberDigests:
         self.write_copy(DATA_ID_FILE_NAME, self._save_data_id)
         self.copy_latest_members()
         self.copy_ledger()
-        if write_evidence := self._latest_copies.get(EVIDENCE_FILE_NAME):
-            self.write_copy(EVIDENCE_FILE_NAME, write_evidence)
+        if write_records := self._latest_copies.get(FAULT_RECORDS_FILE_NAME):
+            self.write_copy(FAULT_RECORDS_FILE_NAME, write_records)
         _remove_orphans(path.parent)
         return path
 

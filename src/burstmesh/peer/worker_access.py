@@ -1,21 +1,19 @@
-"""How a running peer launches its workers and its verifier, and what it tells them and pilots."""
+"""How a running peer launches its workers, and what it tells them and pilots."""
 
 from collections.abc import Callable
 from functools import partial
 
-from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import (
     format_address,
     parse_address,
 )
 from burstmesh.config.run import RunConfig
-from burstmesh.directory.host_evidence import open_evidence
+from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.launch.credential_renewer import CredentialRenewer
 from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.launch.launcher import build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PilotServer
-from burstmesh.launch.verifier_launcher import VerifierLauncher
 from burstmesh.memory import is_receiving_paused
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.connection import RemoteCertificate
@@ -36,7 +34,6 @@ from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
 from burstmesh.pool.audits.canary import ComputeCanary
-from burstmesh.pool.launches import ID_PREFIX
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
@@ -58,16 +55,11 @@ class WorkerAccess:
         self._own_digests: set[str] | None = set()
         """Those of the credentials that this process has issued, until it admits all others."""
         self._pending_renewer: CredentialRenewer | None = None
-        self._has_external_connection = False
-        """Whether a pilot or a worker that no peer launched has begun a handshake."""
-        self._has_ended_deferral = False
-        """Whether the pool has yet to learn that such a connection is no longer deferred."""
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
         """Call this once the transport has all revocations, which a restored directory may lack."""
-        if self._own_digests is not None:
-            self._own_digests, self._has_ended_deferral = None, self._has_external_connection
+        self._own_digests = None
         renewer, self._pending_renewer = self._pending_renewer, None
         if renewer:
             renewer.start(self._runtime, lambda: self._transport.revocations)
@@ -83,11 +75,10 @@ class WorkerAccess:
             ),
             LinuxSharedMemory(),
             PeerCompute(
-                VerifierLauncher(runtime, partial(self._create_environment, is_verifier=True)),
                 create_canary_function(opened.run, opened.memory_plan),
                 self._prepare_model,
             ),
-            open_evidence(
+            open_fault_records(
                 opened.directory,
                 submit_write,
                 partial(find_digest_directory, opened.directory),
@@ -104,11 +95,7 @@ class WorkerAccess:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
         pool.manager.is_run_finished = node.completion.is_confirmed
-        pool.manager.count_pilot_links = self.pilots.count_links
         self.release_pilots(node)
-        if self._has_external_connection:
-            pool.manager.expect_external_worker(was_deferred=self._has_ended_deferral)
-            self._has_ended_deferral = False
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))
         if is_receiving_paused():
@@ -120,8 +107,6 @@ class WorkerAccess:
             self.pilots.announce_finished_run()
 
     def _is_worker_deferred(self, certificate: RemoteCertificate) -> bool:
-        name = certificate.subject.get("commonName", "")
-        self._has_external_connection |= not name.startswith(ID_PREFIX)
         digests = self._own_digests
         return digests is not None and certificate.subject.get("serialNumber") not in digests
 
@@ -129,9 +114,9 @@ class WorkerAccess:
         plan = self._opened.budget.admit_model(run, step)
         return plan, create_canary_function(run.apply_model_amendments(step), plan)
 
-    def _create_environment(self, worker_id: str, is_verifier: bool = False) -> dict[str, str]:
+    def _create_environment(self, worker_id: str) -> dict[str, str]:
         opened, address = self._opened, self._local_address
-        launcher = LauncherConfig() if is_verifier else opened.config.launcher
+        launcher = opened.config.launcher
         if launcher.kind != "local":
             own_member = find_own_member(opened.directory, opened.credential, self.pinned_members)
             address = own_member.address or address

@@ -30,7 +30,9 @@ class Worker:
     machine_id: str = ""
     """Like `memory_domain`, but it outlasts the replacement of all workers of a CPU set."""
     cpu_type: str = ""
-    """With the torch engine, workers of one nonempty type compute equal bits."""
+    """Workers of one type compute equal bits. With the native engine, all have the same."""
+    has_equal_cores: bool = True
+    """False if its torch engine has reported no type. Then `cpu_type` is its machine id."""
     report: Report = field(default_factory=Report)
     generation: int = 0
     """That of the step in which `Membership` has put the worker."""

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 
 from burstmesh.pool.context import Worker
-from burstmesh.pool.disputes import DisputeResolver
+from burstmesh.pool.quarantine import HostMonitor
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Assignment
@@ -24,11 +24,12 @@ class IntegrityMonitor:
         scheduler: Scheduler,
         groups: ReductionGroups,
         verifier: WeightVerifier,
-        disputes: DisputeResolver,
+        hosts: HostMonitor,
         restart: Callable[[Assignment], None],
     ) -> None:
         self._verifier = verifier
-        self._disputes = disputes
+        self._hosts = hosts
+        self._discarded_role_ids: set[int] = set()
         self._step = scheduler.step
         self._manager = manager
         self._scheduler = scheduler
@@ -39,17 +40,15 @@ class IntegrityMonitor:
         match message:
             case messages.SumMismatch():
                 self._groups.replace_role(message.node_id)
-                self._accuse_producers(worker, message)
-            case messages.SumCheckResult():
-                self._disputes.handle_check_result(worker, message)
+                self._discard_senders(worker, message)
             case messages.BoundaryMismatch(is_loaded=False):
                 self.handle_saved_boundary(worker, message.role_id)
             case messages.BoundaryMismatch():
                 attempt = self._scheduler.attempts.get(message.role_id)
                 for holder in attempt.checkpoint_sources if attempt else ():
-                    self._disputes.handle_boundary_mismatch(holder, worker)
-            case messages.HostFault():
-                self.handle_own_copy(worker, message.subject)
+                    self._hosts.add_corrupt_transfer("stage boundary", [worker, holder])
+            case messages.CorruptBoundary():
+                self.handle_own_copy(worker, "stage boundary")
             case messages.WeightMismatch() if message.generation == self._step.generation:
                 self._handle_weight_mismatch(worker, message.chunk_index)
             case messages.CorruptWeights() if message.generation == self._step.generation:
@@ -58,27 +57,30 @@ class IntegrityMonitor:
                 self._verifier.verify_chunks({index}, lambda: self._discard_weights(worker, index))
 
     def handle_root_mismatch(self, assignment: Assignment, mismatch: messages.SumMismatch) -> None:
-        self._accuse_producers(None, mismatch)
+        self._discard_senders(None, mismatch)
         self._restart_assignment(assignment)
 
     def handle_saved_boundary(self, holder: Worker | None, producer_id: int) -> None:
         """A boundary of attempt `producer_id` was corrupt when `holder` received it."""
         if attempt := self._scheduler.attempts.get(producer_id):
-            self._disputes.handle_boundary_mismatch(attempt.worker, holder)
+            self._hosts.add_corrupt_transfer("stage boundary", [holder, attempt.worker])
 
     def handle_own_copy(self, worker: Worker | None, subject: str) -> None:
-        self._disputes.declare_faulty(worker, f"holds a {subject} that contradicts its checksum")
+        self._hosts.add_corrupt_transfer(subject, [worker])
 
-    def _accuse_producers(self, receiver: Worker | None, mismatch: messages.SumMismatch) -> None:
+    def _discard_senders(self, receiver: Worker | None, mismatch: messages.SumMismatch) -> None:
+        """A sender's own copy may be the corrupt one, so its sums are produced again."""
         if mismatch.node_id in mismatch.role_ids:
             self.handle_own_copy(receiver, "sum")
             return
-        for role_id in mismatch.role_ids:
+        for role_id in sorted(set(mismatch.role_ids) - self._discarded_role_ids):
+            self._discarded_role_ids.add(role_id)
+            self._groups.replace_role(role_id)
             attempt = self._scheduler.attempts.get(role_id)
+            if attempt and attempt.task.role is attempt:
+                self._scheduler.fail_attempt(attempt)
             if sender := attempt.worker if attempt else self._groups.holders.get(role_id):
-                self._disputes.handle_sum_mismatch(
-                    sender, receiver, role_id, mismatch.gradient_index
-                )
+                self._hosts.add_corrupt_transfer("sum", [receiver, sender])
 
     def _handle_weight_mismatch(self, worker: Worker, chunk_index: int) -> None:
         logger.warning(

@@ -3,28 +3,31 @@
 from collections.abc import Collection
 from typing import Protocol
 
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 
 
 class PoolListener(Protocol):
     def handle_pool_sum(self, partial: CheckedPartial) -> None:
-        """Receive one gradient chunk's sum over exactly one assignment's shards.
-
-        An assignment's last sum says that none of them is in doubt.
-        """
-
-    def handle_pool_hold(self, is_held: bool) -> None:
-        """While `is_held`, delivered sums may be wrong, so no step may be proposed."""
+        """Receive one gradient chunk's sum over exactly one assignment's shards."""
 
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         """The pool has dropped an assignment: two attempts found a gradient out of range."""
 
-    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
-        """Hosts have become suspect or excluded. Do not call the pool in the same event.
+    def handle_pool_quarantine(self, host_names: str, delivered_steps: Collection[int]) -> None:
+        """Hosts have been quarantined or excluded. Do not call the pool in the same event.
 
-        The delivered sums of `delivered_steps` have unconfirmed terms of such a host.
+        The delivered sums of `delivered_steps` have terms of such a host.
         """
+
+    def handle_pool_repetition(
+        self, step_id: StepId, shards: ShardSet, result: RepetitionResult
+    ) -> None:
+        """Receive the result of `Pool.repeat_shards`."""
+
+    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
+        """Ask another lab for `Pool.handle_remote_repetition`. Return False if none can compute."""
 
     def handle_pool_fault(self, description: str) -> None:
         """The peer's machine is faulty. The pool has dropped all work and needs new weights."""

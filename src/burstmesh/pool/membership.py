@@ -105,11 +105,8 @@ class Membership:
         Its other tasks get the next workers that finish, unless none of its own is computing.
         """
         scheduler, is_silent = oldest.scheduler, self._estimator.is_silent
-        task_count = sum(
-            bool(task.lost_workers or not scheduler.running)
-            for task in scheduler.list_queued()
-            if not task.is_audit
-        )
+        is_running = any(attempt.task.is_awaited for attempt in scheduler.running.values())
+        task_count = sum(bool(t.lost_workers or not is_running) for t in scheduler.list_queued())
         if not task_count:
             return
         self.offer_workers(oldest, (oldest, later))

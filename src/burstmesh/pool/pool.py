@@ -17,16 +17,14 @@ from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError, ProtocolError, check_invariant
 from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
-from burstmesh.pool.audits.auditor import AuditState
 from burstmesh.pool.audits.canary import CanaryMonitor, ComputeCanary
 from burstmesh.pool.audits.deliveries import DeliveryLog
-from burstmesh.pool.audits.outliers import NormHistory
 from burstmesh.pool.audits.rotation import SampleRotation
-from burstmesh.pool.audits.ties import TieBreaker
-from burstmesh.pool.audits.verifier import VERIFIER_ID_PREFIX, Verifier
-from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.disputes import DisputeResolver
-from burstmesh.pool.evidence import EvidenceLedger, EvidenceStorage
+from burstmesh.pool.context import PoolContext
+from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
+from burstmesh.pool.quarantine import HostMonitor
+from burstmesh.pool.services import PoolServices
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS
 from burstmesh.pool.probes import Probes
@@ -34,7 +32,7 @@ from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.reconciler import Reconciler
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.status import PoolCapacity, PoolStatus, build_status, estimate_capacity
-from burstmesh.pool.step import PoolServices, PoolStep
+from burstmesh.pool.step import PoolStep
 from burstmesh.pool.step_list import StepList
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.usage import UsageMeter
@@ -57,7 +55,6 @@ _DIGESTS_TIMEOUT_S = 10.0
 class PeerCompute(NamedTuple):
     """What the peer's own machine computes to check the pool's hosts."""
 
-    verifier_launcher: Launcher
     compute_canary: ComputeCanary | None
     """None for an engine whose bits depend on the CPU type."""
     prepare_model: Callable[[RunConfig, int], tuple[MemoryPlan, ComputeCanary | None]] | None = None
@@ -78,23 +75,19 @@ class Pool:
         shared_memory: SharedMemory,
         listener: PoolListener,
         peer_compute: PeerCompute,
-        evidence_storage: EvidenceStorage | None = None,
+        fault_record_storage: FaultRecordStorage | None = None,
     ) -> None:
         context = self.context = PoolContext(
             runtime, run, layout, memory_plan, pool_config, shared_memory.beacon
         )
         self._listener = listener
         self._prepare_model = peer_compute.prepare_model
+        self._peer_host = shared_memory.host
+        ledger = FaultLedger(runtime, fault_record_storage, self._reconcile_soon)
         self.manager = manager = WorkerManager(
-            context,
-            launcher,
-            shared_memory,
-            EvidenceLedger(
-                context, evidence_storage, self._reconcile_soon, self._handle_accusation
-            ),
-            self._reconcile_soon,
-            self._handle_verdict,
+            context, launcher, shared_memory, ledger, self._reconcile_soon
         )
+        self.hosts = HostMonitor(context, manager, self._handle_distrust, self._handle_peer_fault)
         self.estimator = estimator = Estimator(context)
         probes = Probes(context, estimator)
         reachability = Reachability(context, estimator, probes)
@@ -103,31 +96,19 @@ class Pool:
         self._free_routes: list[tuple[Topology, RelayTrees]] = []
         """A step takes over those of the latest closed one, so that relays keep their stripes."""
         for _ in range(MAX_OPEN_STEPS):
-            topology = Topology(context, estimator, reachability, shared_memory.beacon)
+            topology = Topology(context, estimator, reachability, shared_memory.beacon, manager.is_trusted)
             relays = RelayTrees(context, topology, self._publisher.sizes)
             self._free_routes.append((topology, relays))
-        self._verifier = Verifier(
-            context,
-            peer_compute.verifier_launcher,
-            self._publisher,
-            lambda audit: (self.steps.find_step(audit.step_id) or self.step).handle_audit_result(
-                audit
-            ),
-            self._handle_peer_fault,
-        )
-        self._deliveries = DeliveryLog(context, listener, self._has_doubt)
+        self._deliveries = DeliveryLog()
         self._canary = canary = CanaryMonitor(
             context,
             manager,
+            self.hosts,
             peer_compute.compute_canary,
             listener,
             self._reconcile_now,
             self._handle_peer_fault,
         )
-        self._disputes = DisputeResolver(context, manager, self._handle_peer_fault)
-        rotation = SampleRotation(context, manager.ledger)
-        ties = TieBreaker(manager, len(context.chunks))
-        self._audits = AuditState(self._verifier, self._deliveries, rotation, ties)
         self._services = PoolServices(
             context,
             listener,
@@ -135,15 +116,17 @@ class Pool:
             estimator,
             self.usage,
             self._publisher,
-            self._disputes,
-            self._audits,
+            self.hosts,
+            canary,
+            SampleRotation(context),
+            self._deliveries,
             self._reconcile_now,
             self._reconcile_soon,
             self._invalidate_capacity,
             self._handle_peer_fault,
         )
         self.steps = StepList([PoolStep(self._services, *self._free_routes.pop())])
-        self.reconciler = Reconciler(self._services, self.steps, probes, topology, canary)
+        self.reconciler = Reconciler(self._services, self.steps, probes, topology)
         self.step.close()
         self._capacity: PoolCapacity | None = None
         self._is_closed = False
@@ -183,6 +166,27 @@ class Pool:
         if step := self.steps.find_step(step_id):
             step.cancel_shards(shards)
 
+    def repeat_shards(self, step_id: StepId, shards: ShardSet, tokens: NDArray[np.int32]) -> None:
+        """Compute a range of `shards` for `handle_pool_repetition`. It may overlap assignments."""
+        if (step := self.steps.find_step(step_id)) and step.is_open:
+            step.repeat_shards(shards, tokens)
+
+    def handle_remote_repetition(
+        self, step_id: StepId, shards: ShardSet, result: RepetitionResult
+    ) -> None:
+        """Receive another lab's answer to `request_repetition`."""
+        if step := self.steps.find_step(step_id):
+            step.auditor.handle_remote_result(shards, result)
+            self._reconcile_now()
+
+    def quarantine_producers(self, step: int, shards: ShardSet, reason: str) -> None:
+        """Quarantine the hosts whose sums or repetition of `shards` the pool has delivered."""
+        workers = self._deliveries.list_producers(step, range(*shards.get_bounds()))
+        self.hosts.quarantine_hosts(workers, reason)
+
+    def quarantine_peer_machine(self, reason: str) -> None:
+        self.hosts.quarantine_peer_machine(self._peer_host, reason)
+
     def close_step(self, step_id: StepId) -> None:
         """Drop all assignments of the step. Its weights stay, as the base of the next deltas."""
         if step := self.steps.find_step(step_id):
@@ -215,12 +219,9 @@ class Pool:
 
     def readmit_host(self, name: str | None) -> None:
         """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
-        self.manager.ledger.readmit_host(name)
+        self.hosts.readmit_host(name)
         self._reconcile_soon()
 
-    @property
-    def norms(self) -> NormHistory:
-        return self._audits.norms
 
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""
@@ -237,7 +238,6 @@ class Pool:
         for step in self.steps:
             step.close()
         self.manager.close()
-        self._verifier.close()
 
     def handle_open(self, link: Link) -> None:
         if self._is_closed:
@@ -250,10 +250,6 @@ class Pool:
         ):
             self._check_claim(message.generation)
         match message:
-            case _ if link is self._verifier.link:
-                self._verifier.handle_message(link, message)
-            case messages.Registration() if message.worker_id.startswith(VERIFIER_ID_PREFIX):
-                self._verifier.handle_registration(link, message, self.manager.build_setup())
             case messages.Registration():
                 self._canary.call_with_spec(partial(self._register_worker, link, message))
             case _ if worker is None:
@@ -265,7 +261,6 @@ class Pool:
             case messages.CanaryMismatch():
                 self.manager.locate_worker(worker, message.reached_beacon)
                 self._canary.handle_mismatch(worker, message.spec)
-                self._deliveries.update_hold()
             case messages.EchoRequest():
                 link.send(messages.EchoReply(message.probe_id), payload)
             case _:
@@ -278,7 +273,6 @@ class Pool:
         self._publisher.handle_close(link)
         for step in self.steps:
             step.handle_close(link)
-        self._verifier.handle_close(link)
         if worker := self.manager.connected.get(link):
             self.usage.sample_cores()
             self.manager.handle_loss(worker)
@@ -291,8 +285,6 @@ class Pool:
 
     def _handle_peer_fault(self, description: str) -> None:
         self.reset()
-        self._audits.drop_sample()
-        self._verifier.replace_process()
         self._listener.handle_pool_fault(description)
 
     def _register_worker(
@@ -342,9 +334,6 @@ class Pool:
 
     def _handle_step_change(self) -> None:
         self.context.open_generations = tuple(s.generation for s in self.steps if s.is_open)
-        auditors = [step.auditor for step in self.steps.list_active()]
-        if self._audits.sample_auditor not in auditors:
-            self._audits.sample_auditor = auditors[-1]
         self._capacity = None
         if self.context.open_generations:
             self.reconciler.schedule_now()
@@ -369,27 +358,22 @@ class Pool:
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)
-        self._audits.drop_sample()
-        self._verifier.replace_model()
         self.estimator.forget_costs()
         self._canary.replace_function(compute_canary)
         manager.launches.release_workers()
 
-    def _handle_accusation(self, hosts: Collection[messages.Host]) -> None:
-        manager = self.manager
-        for step in self.steps:
-            step.auditor.reject_assignments(manager.is_suspended)
-        self._deliveries.retract_steps(
-            hosts, lambda worker: manager.ledger.is_suspect(worker) or manager.is_suspended(worker)
-        )
 
-    def _handle_verdict(self, faulty_worker: Worker) -> None:
-        for step in self.steps:
-            step.auditor.handle_verdict(faulty_worker)
-        self._reconcile_soon()
 
-    def _has_doubt(self) -> bool:
-        return bool(self._canary.doubted_workers) or any(s.auditor.has_doubt() for s in self.steps)
+
+    def _handle_distrust(self, host_names: str) -> None:
+        for step in self.steps:
+            step.auditor.remove_untrusted_work()
+        steps = self._deliveries.take_untrusted_steps(self.manager.is_trusted)
+        if steps:
+            self.context.record_event("late_audit")
+        self._capacity = None
+        self._reconcile_now()
+        self._listener.handle_pool_quarantine(host_names, steps)
 
     def _invalidate_capacity(self) -> None:
         self._capacity = None

@@ -6,7 +6,6 @@ The workers are offered to the older step first, so the tasks of both form one q
 
 import math
 
-from burstmesh.pool.audits.canary import CanaryMonitor
 from burstmesh.pool.context import Worker
 from burstmesh.pool.desired_state import StateSender, StepRoles
 from burstmesh.pool.flows import Backlog, FlowMonitor, Transfer
@@ -14,7 +13,8 @@ from burstmesh.pool.links import LinkMonitor
 from burstmesh.pool.membership import Membership
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.cores import assign_threads
-from burstmesh.pool.step import PoolServices, PoolStep
+from burstmesh.pool.services import PoolServices
+from burstmesh.pool.step import PoolStep
 from burstmesh.pool.step_list import StepList
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer import messages
@@ -36,7 +36,6 @@ class Reconciler:
         steps: StepList,
         probes: Probes,
         topology: Topology,
-        canary: CanaryMonitor,
     ) -> None:
         context, estimator = self._context, self._estimator = pool.context, pool.estimator
         self.preload_generation = _WARM_UP_GENERATIONS
@@ -46,11 +45,10 @@ class Reconciler:
         self.probes = probes
         self._steps = steps
         self._manager, self._usage = pool.manager, pool.usage
-        self._audits, self._disputes = pool.audits, pool.disputes
         self._invalidate_capacity = pool.on_assignment_change
         self._reachability = topology.reachability
         self._links = LinkMonitor(context, estimator, topology, probes, self.flows)
-        self._sender = StateSender(context, estimator, probes, canary)
+        self._sender = StateSender(context, estimator, probes, pool.canary)
         self._reconciliation = DeferredCall(context.runtime, self._reconcile)
         self._reconciliation_s = 0.0
 
@@ -106,7 +104,6 @@ class Reconciler:
         """
         self._invalidate_capacity()
         if not self._context.generation:
-            self._audits.deliveries.update_hold(may_release=True)
             return
         started_at = self._context.runtime.get_time()
         self._remove_ended_work()
@@ -120,7 +117,7 @@ class Reconciler:
             roles |= step.build_roles(step.generation <= self.preload_generation)
         self._sender.send_states(workers, roles)
         self._reconciliation_s = context.runtime.get_time() - started_at
-        has_work = any(step.scheduler.assignments for step in steps)
+        has_work = any(step.has_work for step in steps)
         if has_work or any(worker.report.promises_heartbeat for worker in workers):
             context.timer_interval_s = self._estimator.report_interval_s
             self._reconciliation.schedule(context.timer_interval_s)
@@ -145,12 +142,11 @@ class Reconciler:
             self._reachability.update_workers(workers)
 
     def _conclude_assignments(self) -> None:
-        """A verdict in one step can reject work of the other, so all precede any delivery."""
+        """A mismatch in one step can reject work of the other, so audits precede any delivery."""
         for step in list(self._steps):
             step.conclude_audits()
         for step in self._steps:
             step.restart_rejected_assignments()
-        self._audits.deliveries.update_hold(may_release=True)
         for step in list(self._steps):
             step.deliver_totals()
 
@@ -166,7 +162,6 @@ class Reconciler:
             if self.membership.follow_attempts(step, steps):
                 self._update_members(steps)
         assign_threads(self._estimator, [step.scheduler for step in steps])
-        self._audits.update_verifier(step.auditor for step in steps)
 
     def _place_transfers(self, steps: list[PoolStep]) -> None:
         """Steps that shared the peer's link would end together, and then leave it idle together."""
@@ -178,6 +173,5 @@ class Reconciler:
         self.flows.update_transfers(backlogs)
 
     def _update_members(self, steps: list[PoolStep]) -> None:
-        bypassing = self.flows.stalls_s.keys() | self._disputes.list_bypassing()
         for step in steps:
-            step.update_members(bypassing)
+            step.update_members(set(self.flows.stalls_s))

@@ -151,11 +151,12 @@ class Task(Source):
     checkpoint_holders: tuple[Worker | None, ...] = ()
     checkpoint_stage: int | None = None
     """The lowest stage whose input gradient the holder has."""
-    avoided_workers: tuple[Worker, ...] = ()
-    """For an audit, the workers whose results it checks."""
     is_part: bool = False
     """Another task has the earlier chunks of these shards."""
     is_audit: bool = False
+    """It is a repetition, and returns only its terms."""
+    is_awaited: bool = True
+    """False for a sample, and for a duplicate on a quarantined host."""
     has_failed: bool = False
     """Its gradient was not finite. It gets no further attempt while an audit decides why."""
 
@@ -192,9 +193,8 @@ class Assignment:
     undelivered: int
     step: int
     tasks: list[Task] = field(default_factory=list)
-    audits: list[Task] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
-    """Of tasks and audits, ended ones included."""
+    """Ended ones included."""
     totals: dict[int, CheckedPartial] = field(default_factory=dict)
     """The undelivered ones, by gradient index."""
     gradient_indices: int = field(init=False)
@@ -206,6 +206,17 @@ class Assignment:
 
     def __post_init__(self) -> None:
         self.gradient_indices = self.incomplete = self.undelivered
+
+    def create_task(self, input_id: int) -> Task:
+        """Return a task with all shards."""
+        return Task(
+            input_id=input_id,
+            lineage_id=self.node_id,
+            missing=self.gradient_indices,
+            needed=self.gradient_indices,
+            assignment=self,
+            indices=self.indices,
+        )
 
     def get_tokens(self, indices: range) -> NDArray[np.int32]:
         return self.tokens[indices.start - self.indices.start : indices.stop - self.indices.start]

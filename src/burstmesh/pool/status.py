@@ -7,10 +7,10 @@ import msgspec
 
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.evidence import INCOMPLETE_REASON
 from burstmesh.pool.reconciler import Reconciler
 from burstmesh.pool.sources import Node, Task
-from burstmesh.pool.step import PoolServices, PoolStep
+from burstmesh.pool.services import PoolServices
+from burstmesh.pool.step import PoolStep
 from burstmesh.pool.step_list import StepList
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.training.shards import get_lowest_bit
@@ -48,8 +48,10 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The time in which the median core computes one shard, once it has been measured."""
     waiting_for: str | None
     excluded_hosts: dict[str, str] = {}
+    quarantined_hosts: dict[str, str] = {}
+    """The reason for each."""
     suspect_hosts: dict[str, str] = {}
-    """The reason for each. Every attempt of a suspect host is audited."""
+    """Those, and the connected hosts that are unverified (`pool.quarantine`)."""
 
 
 def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconciler) -> PoolCapacity:
@@ -62,30 +64,12 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     core_count, throughput = step.dispatcher.estimate_capacity()
     step_count = reconciler.membership.count_openable_steps(step.topology)
     step_count = max(step_count, len(pool.context.open_generations))
-    step_count = 1 if _is_deadlocked(pool, steps) else step_count
     domains = {worker.memory_domain for worker in workers}
     loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
     has_weights = 2 * len(domains & loaded_domains) > len(domains)
     return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
 
 
-def _is_deadlocked(pool: PoolServices, steps: StepList) -> bool:
-    """Return whether the older step awaits only a doubt that no worker of the newer one can end.
-
-    Most hosts can compute the newer step only after the older one has closed.
-    """
-    older, *newer_steps = steps.list_active()
-    if any(assignment.incomplete for assignment in older.scheduler.assignments):
-        return False
-    return any(
-        newer.auditor.has_doubt()
-        and any(assignment.incomplete for assignment in newer.scheduler.assignments)
-        and all(
-            worker in newer.context.bound_workers or pool.estimator.is_silent(worker)
-            for worker in newer.scheduler.list_workers()
-        )
-        for newer in newer_steps
-    )
 
 
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
@@ -101,9 +85,9 @@ def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
         state = "reducing" if worker in holders else "idle"
         state = "computing" if worker in pool.estimator.running else state
         states[state if pool.estimator.can_serve(worker) else "slow"] += 1
-    evidence = manager.ledger.evidence
-    suspects = filter(manager.ledger.is_suspect, manager.list_computing())
-    unlisted_names = [worker.host.name for worker in suspects if evidence.is_incomplete]
+    records = manager.ledger.records
+    quarantined = {record.host.name: record.reason for record in records.quarantines if record.keys}
+    unverified = (w.host.name for w in manager.list_computing() if pool.hosts.is_unverified(w))
     relayed_count = sum(any(s.relays.find_source(w, 0) for s in steps) for w in manager.ready)
     return PoolStatus(
         topology="relayed" if 2 * relayed_count >= max(1, len(manager.ready)) else "direct",
@@ -112,40 +96,37 @@ def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
         worker_seconds=manager.get_worker_seconds(),
         shard_seconds=pool.estimator.median_shard_s,
         waiting_for=_describe_wait(pool, step) if step.scheduler.assignments else None,
-        excluded_hosts={e.host.name: e.reason for e in evidence.exclusions},
-        suspect_hosts=dict.fromkeys(unlisted_names, INCOMPLETE_REASON)
-        | {s.host.name: s.reason for s in manager.ledger.list_suspicions(manager.ready)},
+        excluded_hosts={record.host.name: record.reason for record in records.exclusions},
+        quarantined_hosts=quarantined,
+        suspect_hosts=dict.fromkeys(unverified, "awaits its first match") | quarantined,
     )
 
 
 def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
     """Name what the assignments wait for."""
-    context, manager, verifier = pool.context, pool.manager, pool.audits.verifier
+    context, manager, records = pool.context, pool.manager, pool.manager.ledger.records
     groups, relays, store = step.groups, step.relays, step.weights.store
     error = manager.launches.last_error
     cause = f"; launching backs off after: {error}" if error else ""
     if not manager.list_computing():
-        if names := ", ".join(
-            dict.fromkeys(e.host.name for e in manager.ledger.evidence.exclusions)
-        ):
-            cause += f"; excluded hosts: {names}"
-        if names := ", ".join(dict.fromkeys(h.name for h in manager.ledger.list_opponents())):
-            cause += f"; the peer's machine gets no task, since it disagrees with {names}"
+        for state, hosts in (("excluded", records.exclusions), ("quarantined", records.quarantines)):
+            if names := ", ".join(dict.fromkeys(record.host.name for record in hosts)):
+                cause += f"; {state} hosts: {names}"
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"
     if len(store.buffers) < len(store.sizes):
         return f"weights: {len(store.buffers)} of {len(store.sizes)} chunks are published"
     if not manager.ledger.is_saved:
-        return f"the disk: the evidence against a host is not saved yet{cause}"
+        return f"the disk: the fault record of a host is not saved yet{cause}"
     if manager.ledger.is_outdated():
-        return f"the other labs' copy of the evidence against hosts{cause}"
-    if awaited := step.auditor.find_awaited_audit():
-        audit, reason = awaited
-        progress = verifier.describe_progress()
-        if audit.task and audit is not verifier.audit:
-            progress = _describe_task(relays, audit.task)
-        elif audit.awaits_host:
-            progress = "waits for a remote worker"
-        return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
+        return f"the other labs' copy of the excluded hosts{cause}"
+    for audit in step.auditor.audits:
+        if (audit.failure or audit.terms.is_complete) and (
+            reason := step.auditor.find_wait_reason(audit)
+        ):
+            progress = "waits for another host"
+            for attempt in [r.attempt for r in audit.repetitions if not r.is_complete]:
+                progress = _describe_task(relays, attempt.task) if attempt else "is in another lab"
+            return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
     sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
     if not any(source.missing and not source.parents for source in sources):
         return f"the addition and verification of the last sums{cause}"

@@ -1,7 +1,6 @@
 """A pool's work on one generation of weights: tasks, groups, sums, boundaries and audits."""
 
-from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from collections.abc import Collection
 from functools import partial
 from typing import Any
 
@@ -9,11 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError, check_invariant
-from burstmesh.pool.audits.audit import Audit
-from burstmesh.pool.audits.auditor import Auditor, AuditState
-from burstmesh.pool.context import PoolContext, StepContext, Worker
+from burstmesh.pool.audits.auditor import Auditor
+from burstmesh.pool.audits.repetitions import RepetitionRunner
+from burstmesh.pool.audits.requests import RepetitionRequests
+from burstmesh.pool.context import StepContext, Worker
+from burstmesh.pool.services import PoolServices
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.pool.desired_state import RoleBuilder, StepRoles
-from burstmesh.pool.disputes import DisputeResolver
 from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.integrity import IntegrityMonitor
 from burstmesh.pool.listener import PoolListener
@@ -40,32 +41,13 @@ from burstmesh.transfer.weight_verifier import WeightVerifier
 
 _CHECKPOINT_BYTES = 512 << 20
 _STREAMING_DELAY_S = 0.02
-"""Totals leave in batches, since each delivery examines the audit of every task."""
-
-
-@dataclass(frozen=True)
-class PoolServices:
-    """The parts of a pool that its steps share."""
-
-    context: PoolContext
-    listener: PoolListener
-    manager: WorkerManager
-    estimator: Estimator
-    usage: UsageMeter
-    publisher: WeightPublisher
-    disputes: DisputeResolver
-    audits: AuditState
-    reconcile_now: Callable[[], None]
-    reconcile_soon: Callable[[], None]
-    on_assignment_change: Callable[[], None]
-    on_peer_fault: Callable[[str], None]
+"""Totals leave in batches, since each delivery examines the audits."""
 
 
 class PoolStep:
     def __init__(self, pool: PoolServices, topology: Topology, relays: RelayTrees) -> None:
         context = self._context = pool.context
         self._pool = pool
-        self._deliveries = pool.audits.deliveries
         self.generation, self.step_id = context.generation, context.step_id
         self.weights = pool.publisher.open_generation(self.generation)
         weight_verifier = WeightVerifier(
@@ -75,8 +57,6 @@ class PoolStep:
         self.topology, self.relays = topology, relays
         self._roles = RoleBuilder(self.context, topology, relays, pool.estimator)
         self._members: list[Worker] = []
-        self._early_totals: list[tuple[Assignment, int, SummarizedPartial]] = []
-        """They wait for the older step's norms, without which an outlier could pass."""
         self._streaming = DeferredCall(context.runtime, self._stream_totals)
         self.is_open = True
         self.shard_count = 0
@@ -86,12 +66,13 @@ class PoolStep:
         self.groups = ReductionGroups(
             context, topology, pool.estimator, scheduler, pool.manager.replace_worker
         )
-        common = (pool.manager, scheduler)
-        self.auditor = Auditor(
-            context, *common, self.weights, pool.audits, self._handle_divergence, pool.on_peer_fault
+        self._runner = runner = RepetitionRunner(
+            pool.manager, pool.estimator, scheduler, pool.usage, pool.rotation
         )
+        self.auditor = Auditor(pool, scheduler, runner, self._handle_divergence)
+        self.requests = RepetitionRequests(context, runner, pool.deliveries, self._deliver_repetition)
         self._integrity = integrity = IntegrityMonitor(
-            *common, self.groups, weight_verifier, pool.disputes, self._restart_assignment
+            pool.manager, scheduler, self.groups, weight_verifier, pool.hosts, self._restart_assignment
         )
         self.collector = Collector(
             self.context,
@@ -110,6 +91,10 @@ class PoolStep:
         )
         self._checkpoints.start_generation(self.generation)
 
+    @property
+    def has_work(self) -> bool:
+        return bool(self.scheduler.assignments or self.auditor.audits or self.requests.pending)
+
     def assign_shards(
         self, shards: ShardSet, tokens: NDArray[np.int32], gradient_indices: Collection[int]
     ) -> None:
@@ -122,6 +107,11 @@ class PoolStep:
         check_invariant(is_disjoint, f"{indices} overlaps an assignment of step {step}")
         self._add_assignment(indices, tokens, ChunkSet.from_indices(gradient_indices).mask)
         self.shard_count += len(indices)
+
+    def repeat_shards(self, shards: ShardSet, tokens: NDArray[np.int32]) -> None:
+        self.requests.add_request(self.step_id.step, _get_range(shards), tokens)
+        self._pool.on_assignment_change()
+        self._pool.reconcile_now()
 
     def cancel_shards(self, shards: ShardSet) -> None:
         for assignment in list(self.scheduler.assignments):
@@ -141,6 +131,8 @@ class PoolStep:
         self._streaming.close()
         for assignment in list(self.scheduler.assignments):
             self._remove_assignment(assignment)
+        self.auditor.close()
+        self.requests.close()
         self._checkpoints.start_generation(self.generation + 1)
 
     def handle_message(self, worker: Worker, message: Any, payload: Buffer) -> None:
@@ -154,8 +146,10 @@ class PoolStep:
             case messages.Offer():
                 self.collector.reducer.handle_offer(link, message)
             case messages.AuditResult():
-                if audit := self.auditor.handle_result(worker, message):
-                    self.handle_audit_result(audit)
+                self._context.counters["audit_result"] += 1
+                if self._runner.handle_result(worker, message):
+                    self.conclude_audits()
+                    self._pool.reconcile_soon()
             case messages.Boundary():
                 if message.generation == self.generation:
                     self._checkpoints.handle_boundary(link, message, payload)
@@ -173,11 +167,6 @@ class PoolStep:
         self.collector.reducer.handle_close(link)
         self._checkpoints.handle_close(link)
 
-    def handle_audit_result(self, audit: Audit) -> None:
-        self._streaming.schedule(_STREAMING_DELAY_S)
-        self._deliveries.update_hold()
-        if audit.has_mismatch or audit.list_complete():
-            self._pool.reconcile_soon()
 
     def list_servers(self) -> set[Worker]:
         """Return the workers that hold weights or sums for others."""
@@ -205,27 +194,32 @@ class PoolStep:
         self.topology.update_tasks(self.scheduler.iterate_tasks())
 
     def conclude_audits(self) -> None:
-        early_totals, self._early_totals = self._early_totals, []
-        for assignment, gradient_index, total in early_totals:
-            if assignment in self.scheduler.assignments:
-                self._handle_total(assignment, gradient_index, total)
-        self.auditor.conclude_audits()
+        if self.auditor.audits or self.requests.pending:
+            self._runner.update_candidates()
+            self.auditor.conclude_audits()
+            self.requests.deliver_results()
 
     def restart_rejected_assignments(self) -> None:
         for assignment in [a for a in self.scheduler.assignments if a.is_rejected]:
             self._restart_assignment(assignment)
 
     def deliver_totals(self) -> None:
-        """Deliver those that are beyond doubt."""
         for assignment in list(self.scheduler.assignments):
             if gradient_indices := self._get_deliverable(assignment):
                 self._deliver_totals(assignment, gradient_indices)
 
     def place_attempts(self) -> None:
-        """Audits follow the new attempts."""
-        servers = self.list_servers()
+        """Repetitions take idle workers before the queued tasks do, and those that remain."""
+        scheduler, rotation, servers = self.scheduler, self._pool.rotation, self.list_servers()
+        self._start_repetitions()
+        if rotation.is_urgent and rotation.is_due and scheduler.list_queued():
+            next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
+            scheduler.reserved_worker = self._runner.choose_worker(scheduler.list_idle(), next_workers)
         self.dispatcher.dispatch_tasks(servers)
-        if self.auditor.start_repetitions():
+        reserved_worker, scheduler.reserved_worker = scheduler.reserved_worker, None
+        self.auditor.add_audits()
+        self._start_repetitions()
+        if reserved_worker and scheduler.list_queued():
             self.dispatcher.dispatch_tasks(servers)
 
     def has_remote_backlog(self) -> bool:
@@ -252,21 +246,26 @@ class PoolStep:
         loads_weights = is_preloading or bool(self.shard_count)
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
+    def _start_repetitions(self) -> None:
+        """A sample takes neither a worker that a retry may need, nor one that holds sums."""
+        if not (self.auditor.audits or self.requests.pending):
+            return
+        scheduler = self.scheduler
+        self._runner.update_candidates()
+        idle = list(dict.fromkeys([*scheduler.list_idle(), *scheduler.list_releasable()]))
+        idle = list(filter(self._pool.manager.is_trusted, idle))
+        self.requests.start_repetitions(idle)
+        self.auditor.start_repetitions(idle, is_awaited=True)
+        has_retry = any(task.lost_workers for task in scheduler.list_queued())
+        idle = [w for w in idle if not (has_retry or scheduler.holds_open_sums(w))]
+        self.auditor.start_repetitions(idle, is_awaited=False)
+
     def _add_assignment(
         self, indices: range, tokens: NDArray[np.int32], gradient_indices: int
     ) -> None:
         create_id = self._context.create_id
         assignment = Assignment(create_id(), indices, tokens, gradient_indices, self.step_id.step)
-        assignment.tasks.append(
-            Task(
-                input_id=create_id(),
-                lineage_id=assignment.node_id,
-                missing=gradient_indices,
-                needed=gradient_indices,
-                assignment=assignment,
-                indices=indices,
-            )
-        )
+        assignment.tasks.append(assignment.create_task(create_id()))
         self.scheduler.assignments.append(assignment)
         self.auditor.add_assignment(assignment)
         self._pool.on_assignment_change()
@@ -282,10 +281,9 @@ class PoolStep:
         self._pool.reconcile_soon()
 
     def _restart_assignment(self, assignment: Assignment) -> None:
-        """Compute the undelivered sums again. An accusation retracts the others."""
+        """Compute the undelivered sums again. A quarantine reports the others to the mesh."""
         if assignment in self.scheduler.assignments:
             self.context.record_event("assignment_restart")
-            self.auditor.check_delivered_terms(assignment)
             self._remove_assignment(assignment)
             self._add_assignment(assignment.indices, assignment.tokens, assignment.undelivered)
 
@@ -308,8 +306,10 @@ class PoolStep:
             self._pool.manager.remove_worker(worker)
             return
         self.context.record_event("range_error", worker, shard=failure.shard)
-        self.auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
-        self._deliveries.update_hold()
+        if task.is_audit:
+            self._runner.handle_range_error(task)
+        else:
+            self.auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
 
     def _handle_acknowledgement(self, source: Task | Node) -> None:
         if self.is_blocked or not source.missing:
@@ -318,34 +318,25 @@ class PoolStep:
     def _handle_total(
         self, assignment: Assignment, gradient_index: int, total: SummarizedPartial
     ) -> None:
-        if self._awaits_reference(assignment):
-            self._early_totals.append((assignment, gradient_index, total))
-            return
         self.auditor.handle_total(assignment, gradient_index, total)
-        if assignment.incomplete:
+        if assignment.incomplete and not assignment.is_rejected:
             self._streaming.schedule(_STREAMING_DELAY_S)
         else:
-            self._deliveries.update_hold()
             self._pool.reconcile_now()
 
-    def _awaits_reference(self, assignment: Assignment) -> bool:
-        """A doubt in this step holds the older step's delivery, and its verdict needs the totals.
-
-        So it ends the wait. The auditor then audits the largest terms, as without any reference.
-        """
-        if not self._pool.audits.norms.awaits_reference(self._context.run, assignment.step):
-            return False
-        return not (self._deliveries.is_held and self.auditor.has_doubt())
-
     def _get_deliverable(self, assignment: Assignment) -> int:
-        is_open, ledger = assignment in self.scheduler.assignments, self._pool.manager.ledger
-        if self._deliveries.is_held or not (is_open and ledger.is_saved) or ledger.is_outdated():
+        ledger, complete = self._pool.manager.ledger, assignment.undelivered & ~assignment.incomplete
+        is_open = assignment in self.scheduler.assignments and not assignment.is_rejected
+        is_paused = self._pool.canary.failed_workers or not ledger.is_saved or ledger.is_outdated()
+        if is_paused or not (is_open and complete) or self.auditor.list_unconfirmed(assignment):
             return 0
-        return self.auditor.get_deliverable(assignment)
+        return complete
 
     def _stream_totals(self) -> None:
         """The last totals are left to `deliver_totals`."""
-        self._deliveries.update_hold()
+        if self._context.config.audit_fraction == 1:
+            return
+        self.conclude_audits()
         for assignment in list(self.scheduler.assignments):
             if assignment.incomplete and (gradient_indices := self._get_deliverable(assignment)):
                 self._deliver_totals(assignment, gradient_indices)
@@ -356,12 +347,16 @@ class PoolStep:
             for gradient_index in iterate_bits(gradient_indices)
         ]
         assignment.undelivered &= ~gradient_indices
-        self.auditor.record_delivery(assignment, gradient_indices)
+        self.auditor.log_delivery(assignment)
         if not assignment.undelivered:
             self.context.record_event("pool_done", shards=len(assignment.indices))
             self._remove_assignment(assignment)
         for total in totals:
             self._pool.listener.handle_pool_sum(total)
+
+    def _deliver_repetition(self, indices: range, result: RepetitionResult) -> None:
+        shards = ShardSet.from_range(indices.start, indices.stop)
+        self._pool.listener.handle_pool_repetition(self.step_id, shards, result)
 
     def _handle_divergence(self, assignment: Assignment, message: str) -> None:
         self._remove_assignment(assignment)

@@ -1,7 +1,7 @@
 """Who talks to whom: direct workers, each host's aggregator, and addresses."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.reachability import Reachability
@@ -23,6 +23,7 @@ class Topology:
         estimator: Estimator,
         reachability: Reachability,
         peer_beacon: str,
+        is_trusted: Callable[[Worker], bool],
     ) -> None:
         self.servers: dict[Worker, None] = {}
         """The workers that may relay, reduce and hold checkpoints."""
@@ -36,6 +37,8 @@ class Topology:
         """`servers`, and the weight caches that may relay."""
         self._has_short_lived_hosts = False
         self._peer_domain = peer_beacon
+        self._is_trusted = is_trusted
+        self._untrusted_workers: set[Worker] = set()
         self.reachability = reachability
         self._context = context
         self._estimator = estimator
@@ -57,6 +60,7 @@ class Topology:
         """`bypassing` are the workers that must not depend on other workers."""
         self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
         self._workers = workers
+        self._untrusted_workers = {worker for worker in workers if not self._is_trusted(worker)}
         others = [worker for worker in step_members if not worker.registration.cached_stripe]
         self.dedicated_aggregators = [w for w in others if w.registration.is_aggregator]
         can_serve = self._estimator.can_serve
@@ -207,7 +211,8 @@ class Topology:
         return count <= MAX_DIRECT_WORKERS
 
     def is_listening(self, worker: Worker) -> bool:
-        has_address = worker.registration.address is not None
+        """Return whether `worker` can have a role for other hosts."""
+        has_address = worker.registration.address is not None and worker not in self._untrusted_workers
         return has_address and self.reachability.is_accepting(worker.memory_domain)
 
     def is_isolated(self, worker: Worker) -> bool:

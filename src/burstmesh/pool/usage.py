@@ -114,7 +114,7 @@ class UsageMeter:
 
     def close_assignment(self, assignment: Assignment, scheduler: Scheduler) -> None:
         """Call this before the scheduler ends the assignment's attempts."""
-        attempts = [a for a in scheduler.attempts.values() if a.task.assignment is assignment]
+        attempts = assignment.attempts
         shares = {} if assignment.undelivered else get_useful_shares(attempts)
         new_shards = self._add_delivery(assignment.step, assignment.indices) if shares else set()
         for attempt in attempts:
@@ -125,7 +125,8 @@ class UsageMeter:
         if shares:
             self._shard_count += len(new_shards)
             context, running = self._context, set(scheduler.running.values())
-            delay = find_last_delay(attempts, running, self._manager.ready, context.get_time())
+            audits = [a for a in scheduler.attempts.values() if a.task.is_audit and a.task.is_awaited]
+            delay = find_last_delay(attempts + audits, running, self._manager.ready, context.get_time())
             self._end = (context.runtime.get_time(), PoolEnd(assignment.step, 0.0, *delay))
 
     def _add_delivery(self, step: int, indices: range) -> set[int]:
@@ -154,7 +155,7 @@ def get_useful_shares(attempts: Sequence[Attempt]) -> dict[Attempt, float]:
     later_chunks: defaultdict[int, int] = defaultdict(int)
     shares = {}
     for attempt in reversed(attempts):
-        if attempt.chunks and not attempt.task.is_audit:
+        if attempt.chunks:
             shards, chunks = attempt.task.indices, attempt.chunks
             used_count = sum((chunks & ~later_chunks[shard]).bit_count() for shard in shards)
             shares[attempt] = used_count / (chunks.bit_count() * len(shards))

@@ -1,12 +1,8 @@
-"""Admits workers, and excludes the hosts that compute wrong results."""
+"""Admits workers, and finds the machine of each."""
 
 import itertools
-import logging
-import math
-import re
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
-from weakref import WeakSet
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -17,12 +13,8 @@ from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import (
-    choose_exclusion_keys,
-    is_same_domain,
-    list_host_keys,
-)
-from burstmesh.pool.evidence import EvidenceLedger, Exclusion, HostEvidence, Suspicion
+from burstmesh.pool.domains import is_same_domain
+from burstmesh.pool.fault_records import FaultLedger
 from burstmesh.pool.launches import ID_PREFIX, Launches
 from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
@@ -39,14 +31,10 @@ from burstmesh.transfer.messages import (
 from burstmesh.transfer.shared_memory import SharedMemory
 from burstmesh.worker.cache_plans import plan_cache, plan_mapping_worker, plan_reducer
 
-logger = logging.getLogger(__name__)
-
 _EXIT_GRACE_S = 1.0
 """How long a disconnected worker may take to exit by itself, which preserves its exit status."""
 RESTART_TIMEOUT_S = 30.0
-"""How long an audit of the peer's machine waits for a remote worker to start or restart."""
-_PILOT_ID_PATTERN = re.compile(r"-([0-9a-f]{8})-\d+$")
-"""Captures the part of a worker id that all processes of one `launch.pilot.Pilot` share."""
+"""For this long, audits expect a host that has lost its workers to start others."""
 _MAX_CPU_SET_COUNT = 4096
 """The hosts and machine ids of this many of the latest CPU sets are kept."""
 
@@ -57,9 +45,8 @@ class WorkerManager:
         context: PoolContext,
         launcher: Launcher | None,
         peer_memory: SharedMemory,
-        ledger: EvidenceLedger,
+        ledger: FaultLedger,
         on_removal: Callable[[], None],
-        on_verdict: Callable[[Worker], None],
     ) -> None:
         self.connected: dict[Link, Worker] = {}
         self.ready: dict[Worker, None] = {}
@@ -67,7 +54,6 @@ class WorkerManager:
         self.ledger = ledger
         self.is_run_finished = False
         """Whether the pilots have been told to exit."""
-        self.count_pilot_links: Callable[[], int] = lambda: 0
         self._plan_fallback = PlanFallback(context, self._remove_workers)
         self.launches = Launches(
             context, launcher, self._disconnect_worker, self._plan_fallback.handle_memory_kill
@@ -75,7 +61,6 @@ class WorkerManager:
         self._context = context
         self._peer_memory = peer_memory
         self._on_removal = on_removal
-        self._on_verdict = on_verdict
         self._machine_ids: dict[tuple[str, str], str] = {}
         """By failure domain and CPU set id, oldest first."""
         self._hosts: dict[Host, None] = {}
@@ -83,17 +68,12 @@ class WorkerManager:
         self._report_numbers = itertools.count(1)
         self._registration_counts: Counter[str] = Counter()
         """Of computing workers, by the id of each CPU set that has a connected one."""
-        self._convicted_workers: WeakSet[Worker] = WeakSet()
-        """Further verdicts against one of these belong to the same conviction of its host."""
+        self._losses: dict[str, tuple[float, Worker]] = {}
+        """By machine id: when it last lost a computing worker, and which."""
         self._neighbors: dict[Worker, dict[str, Worker]] = {}
         """For each worker that is not ready, the owners of the beacons in its Setup."""
         self._factory_digest = hash_factory(context.run)
         self._function_sample = get_function_sample(context.run)
-        self._restart_deadline = -math.inf
-        self._start_deadline: float | None = None
-        """For the first worker that the peer has not launched. It may be remote."""
-        self._local_pilots: dict[str, bool] = {}
-        """By id, those with a ready process before `_start_deadline`: True if one computes."""
         self._worker_seconds = 0.0
         self._accounted_at = context.runtime.get_time()
 
@@ -104,43 +84,30 @@ class WorkerManager:
         self._accounted_at = now
         return self._worker_seconds
 
+    def is_trusted(self, worker: Worker) -> bool:
+        """Return whether its host is neither quarantined nor excluded."""
+        ledger, registration = self.ledger, worker.registration
+        return not (ledger.find_quarantine(registration) or ledger.find_exclusion(registration))
+
     def list_computing(self) -> list[Worker]:
+        """Return the workers that may compute tasks."""
         workers = [worker for worker in self.ready if not worker.registration.is_aggregator]
-        if self.ledger.list_opponents():
-            return [worker for worker in workers if not self.is_on_peer_machine(worker)]
-        return workers
+        return list(filter(self.is_trusted, workers)) if self.ledger.records.quarantines else workers
 
-    def expect_external_worker(self, was_deferred: bool = False) -> None:
-        """A pilot or a worker that the peer has not launched has connected. The first counts.
+    def list_quarantined(self) -> list[Worker]:
+        return [w for w in self.ready if not (w.registration.is_aggregator or self.is_trusted(w))]
 
-        With `was_deferred`, the peer admits it only now, so the wait begins again.
-        """
-        if self._start_deadline is None or (was_deferred and self._start_deadline > -math.inf):
-            self._start_deadline = self._context.get_time() + RESTART_TIMEOUT_S
+    def list_recently_lost(self) -> list[Worker]:
+        """Return a worker of each trusted machine that has lost one within RESTART_TIMEOUT_S."""
+        earliest = self._context.get_time() - RESTART_TIMEOUT_S
+        self._losses = {key: loss for key, loss in self._losses.items() if loss[0] > earliest}
+        return [worker for _, worker in self._losses.values() if self.is_trusted(worker)]
 
-    def get_restart_deadline(self) -> float | None:
-        """Return until when a remote worker is expected, if none is ready."""
-        deadline, pilots = self._restart_deadline, self._local_pilots
-        if self.count_pilot_links() > len(pilots) or not any(pilots.values()):
-            deadline = max(deadline, self._start_deadline or -math.inf)
-        is_pending = self._context.get_time() < deadline
-        has_none = is_pending and all(map(self.is_on_peer_machine, self.list_computing()))
-        return deadline if has_none else None
+    def list_sibling_names(self, host: Host) -> frozenset[str]:
+        """Return the other names that the kernel of `host` has had."""
+        return frozenset(h.name for h in self._hosts if is_same_domain(h, host)) - {host.name}
 
-    def is_suspended(self, worker: Worker) -> bool:
-        """Return whether `worker` gets no task, because a host contradicts the peer's machine."""
-        return bool(self.ledger.list_opponents()) and self.is_on_peer_machine(worker)
-
-    def is_on_peer_machine(self, worker: Worker) -> bool:
-        """Return whether `worker` may share a fault with the verifier."""
-        return self.is_peer_host(worker) or is_same_domain(worker.host, self._peer_memory.host)
-
-    def is_peer_host(self, worker: Worker) -> bool:
-        """Like `is_on_peer_machine`, but False for a named host that may be a clone of it."""
-        is_beside_peer = worker.memory_domain == self._peer_memory.beacon
-        return is_beside_peer or worker.host.failure_domain == self._peer_memory.host.failure_domain
-
-    def build_setup(self) -> Setup:
+    def _build_setup(self) -> Setup:
         """Workers read no data, and the lists of files can exceed the limit on a message."""
         run, beacons = self._context.run.get_settings(0), (self._peer_memory.beacon,)
         run = replace(run, model=self._context.model, data=DataConfig(), evaluation=None)
@@ -174,7 +141,7 @@ class WorkerManager:
             worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
             others = (*self.ready, *self._neighbors)
             neighbors = {w.registration.beacon: w for w in others if w.host == worker.host}
-            self._neighbors[worker], setup = neighbors, self.build_setup()
+            self._neighbors[worker], setup = neighbors, self._build_setup()
             setup = replace(setup, plan=plan, beacons=(*setup.beacons, *neighbors))
             setup = replace(
                 setup, weight_digests=weight_digests, cached_stripe=registration.cached_stripe
@@ -191,18 +158,11 @@ class WorkerManager:
         worker.has_weights |= is_complete
         if worker not in self.ready:
             self.locate_worker(worker, report.reached_beacon)
-            worker.cpu_type = report.cpu_type
+            if self._context.model.engine != "native":
+                worker.cpu_type = report.cpu_type or worker.machine_id
+                worker.has_equal_cores = bool(report.cpu_type)
             self.ready[worker], worker.ready_at = None, worker.heard_at
             self.launches.handle_ready(worker.name)
-            is_computing = not worker.registration.is_aggregator
-            is_pending = self._context.get_time() < (self._start_deadline or math.inf)
-            match = _PILOT_ID_PATTERN.search(worker.name)
-            if worker.name.startswith(ID_PREFIX):
-                return
-            if match and is_pending and self.is_on_peer_machine(worker):
-                self._local_pilots[match[1]] = self._local_pilots.get(match[1]) or is_computing
-            elif is_computing:
-                self._start_deadline = -math.inf
 
     def locate_worker(self, worker: Worker, reached_beacon: str | None) -> None:
         """Set the memory domain and the machine id of a worker that has neither yet."""
@@ -218,9 +178,8 @@ class WorkerManager:
 
     def remove_worker(self, worker: Worker) -> None:
         self.get_worker_seconds()
-        is_computing = worker in self.ready and not worker.registration.is_aggregator
-        if is_computing and not (self.is_on_peer_machine(worker) or self.is_excluded(worker)):
-            self._restart_deadline = self._context.get_time() + RESTART_TIMEOUT_S
+        if worker in self.ready and not worker.registration.is_aggregator:
+            self._losses[worker.machine_id] = self._context.get_time(), worker
         self.connected.pop(worker.link, None)
         self.ready.pop(worker, None)
         self._neighbors.pop(worker, None)
@@ -246,73 +205,11 @@ class WorkerManager:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
-    def accuse_workers(self, lineage: Sequence[Worker], reason: str) -> None:
-        """A wrong result convicts its machine only if it can have come from no other."""
-        if len({worker.machine_id for worker in lineage}) == 1:
-            self.exclude_host(lineage[0], reason)
-        else:
-            self.add_suspects(lineage, reason)
 
-    def add_suspects(self, workers: Collection[Worker], reason: str) -> None:
-        if hosts := dict.fromkeys(w.host for w in workers if not self.is_excluded(w)):
-            suspicions = [Suspicion(host, reason, self._list_sibling_names(host)) for host in hosts]
-            self.ledger.add_suspicions(suspicions)
 
-    def suspect_peer_machine(self, workers: Iterable[Worker]) -> None:
-        """Record that the remote ones of `workers` contradict a result of the peer's machine."""
-        suspicions = []
-        for host in dict.fromkeys(w.host for w in workers if not self.is_on_peer_machine(w)):
-            reason = f"runs the peer, and host {host.name} has contradicted one of its results"
-            suspicions.append(Suspicion(self._peer_memory.host, reason, opponent=host))
-            if host not in self.ledger.list_opponents():
-                logger.error(
-                    "host %s contradicts this machine, whose own workers get no task until another "
-                    "host agrees with the verifier, or until `burstmesh readmit` names %s",
-                    *(host.name, self._peer_memory.host.name),
-                )
-        if suspicions:
-            self.ledger.add_suspicions(suspicions)
 
-    def exclude_host(
-        self, faulty_worker: Worker, reason: str, is_always_detected: bool = False
-    ) -> None:
-        """Refuse the worker's host from now on.
 
-        A pool's only host becomes suspect instead: for a fault that a checksum always detects,
-        and for its first miscomputation, which may be transient.
-        """
-        if self.is_excluded(faulty_worker):
-            return
-        workers = (worker for worker in self.ready if not self.is_suspended(worker))
-        host, keys = faulty_worker.host, choose_exclusion_keys(faulty_worker, workers)
-        is_conviction = not (keys or is_always_detected or faulty_worker in self._convicted_workers)
-        if is_conviction and self.ledger.is_convicted(host):
-            keys = list_host_keys(faulty_worker.registration)
-        action = "excluding the host" if keys else "ending the worker: there is no other host"
-        logger.error("worker %s on host %s %s; %s", faulty_worker.name, host.name, reason, action)
-        self._context.record_event("faulty_worker", faulty_worker, host=host.name, reason=reason)
-        siblings = self._list_sibling_names(host)
-        if keys:
-            self.ledger.add_exclusion(Exclusion(host, reason, frozenset(keys), siblings))
-        elif is_conviction:
-            self._convicted_workers.add(faulty_worker)
-            self.ledger.add_conviction(Suspicion(host, reason, siblings))
-        else:
-            self.add_suspects([faulty_worker], reason)
-        for worker in list(self.connected.values()):
-            if worker is faulty_worker or self.is_excluded(worker):
-                self.remove_worker(worker)
-        self._on_verdict(faulty_worker)
 
-    def merge_evidence(self, copy: HostEvidence) -> None:
-        """Adopt the other labs' `copy`, and disconnect the hosts that it excludes."""
-        if names := ", ".join(sorted({host.name for host in self.ledger.merge_copy(copy)})):
-            logger.warning("hosts.json lacks evidence against %s, which other labs hold", names)
-            for worker in list(filter(self.is_excluded, self.connected.values())):
-                self.remove_worker(worker)
-
-    def is_excluded(self, worker: Worker) -> bool:
-        return self.ledger.find_exclusion_reason(worker.registration) is not None
 
     def close(self) -> None:
         self.launches.close()
@@ -322,8 +219,6 @@ class WorkerManager:
         for worker in list(self.connected.values()):
             self.remove_worker(worker)
 
-    def _list_sibling_names(self, host: Host) -> frozenset[str]:
-        return frozenset(h.name for h in self._hosts if is_same_domain(h, host)) - {host.name}
 
     def _count_registration(self, worker: Worker) -> int:
         """Return the number of earlier computing workers of the CPU set of `worker`."""
@@ -351,9 +246,9 @@ class WorkerManager:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.name == worker_id for worker in self.connected.values()):
             return "its worker id is in use"
-        if reason := self.ledger.find_exclusion_reason(registration):
+        if exclusion := self.ledger.find_exclusion(registration):
             return (
-                f"host {registration.host.name} is excluded: one of its workers {reason}; "
+                f"host {registration.host.name} is excluded: one of its workers {exclusion.reason}; "
                 "after a repair, run `burstmesh readmit` on the peer"
             )
         if self._context.plan_error:

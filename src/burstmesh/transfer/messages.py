@@ -347,18 +347,8 @@ class SumMismatch(Message, frozen=True):
     role_ids: tuple[int, ...]
 
 
-class SumCheckRequest(Message, frozen=True):
-    """Asks a sender to check its own copy of a sum. It reports a corrupt one as a HostFault."""
-
-    role_id: int
-    gradient_index: Index
 
 
-class SumCheckResult(Message, frozen=True):
-    role_id: int
-    gradient_index: Index
-    is_intact: bool
-    """False if the sender has released the sum without checking it."""
 
 
 class BoundaryMismatch(Message, frozen=True):
@@ -368,10 +358,8 @@ class BoundaryMismatch(Message, frozen=True):
     is_loaded: bool
 
 
-class HostFault(Message, frozen=True):
-    """The sender's own copy of a value contradicts its checksum."""
-
-    subject: Literal["sum", "stage boundary"]
+class CorruptBoundary(Message, frozen=True):
+    """A boundary that the sender holds has changed since its digest was checked."""
 
 
 class CorruptWeights(Message, frozen=True):
@@ -550,14 +538,14 @@ class CheckpointReply(Message, frozen=True):
 
 
 IntegrityMessage: TypeAlias = (
-    SumMismatch | SumCheckResult | BoundaryMismatch | HostFault | WeightMismatch | CorruptWeights
+    SumMismatch | BoundaryMismatch | CorruptBoundary | WeightMismatch | CorruptWeights
 )
 """What workers tell the peer about values that contradict their checksums."""
 
 POOL_PROTOCOL = WireProtocol(
     "pool",
     Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
-    | SumMismatch | SumCheckRequest | SumCheckResult | BoundaryMismatch | HostFault | CorruptWeights
+    | SumMismatch | BoundaryMismatch | CorruptBoundary | CorruptWeights
     | WeightRequest | Weights | SharedWeights | MissingDeltas | WeightMismatch
     | Offer | Credit | SumSize | Sum | StagedSums | StagedSumsRead
     | EchoRequest | EchoReply | CanaryMismatch

@@ -82,20 +82,16 @@ class OutboxSource:
 
 
 class Outbox:
-    """Calls `on_release` with the role id, the index and each sum that it stops retaining."""
-
     def __init__(
         self,
         runtime: Runtime,
         connections: Connections,
         staging: SumStaging,
         verifier: WeightVerifier,
-        on_release: Callable[[int, int, RetainedSum], None],
     ) -> None:
         self._staging = staging
         self._sending = DeferredCall(runtime, self._send_all_sums)
         self._verifier = verifier
-        self._on_release = on_release
         self.sources: dict[int, OutboxSource] = {}
         self._connections = connections
         self._queued: dict[Link, list[RetainedSum]] = {}
@@ -109,7 +105,7 @@ class Outbox:
         for gradient_index in [
             gradient_index for gradient_index in source.sums if gradient_index not in spec.missing
         ]:
-            self._release_sum(source, gradient_index)
+            source.sums.pop(gradient_index).drop_reference()
         source.streams = {
             route.node_id: source.streams.get(route.node_id) or _Stream(route)
             for route in spec.routes
@@ -119,7 +115,7 @@ class Outbox:
         for role_id in [role_id for role_id in self.sources if role_id not in role_ids]:
             source = self.sources.pop(role_id)
             for gradient_index in list(source.sums):
-                self._release_sum(source, gradient_index)
+                source.sums.pop(gradient_index).drop_reference()
 
     def add_sum(self, role_id: int, gradient_index: int, retained: RetainedSum) -> None:
         source = self.sources.get(role_id)
@@ -138,7 +134,7 @@ class Outbox:
         mask &= source.produced & source.spec.missing.mask & ~source.released
         source.released |= mask
         for gradient_index in iterate_bits(mask):
-            self._release_sum(source, gradient_index)
+            source.sums.pop(gradient_index).drop_reference()
         return mask
 
     def open_streams(self) -> None:
@@ -194,10 +190,6 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
-    def _release_sum(self, source: OutboxSource, gradient_index: int) -> None:
-        retained = source.sums.pop(gradient_index)
-        self._on_release(source.spec.role_id, gradient_index, retained)
-        retained.drop_reference()
 
     def _verify_weights(self, source: OutboxSource, mask: int) -> None:
         sums = {index: source.sums[index] for index in iterate_bits(mask)}

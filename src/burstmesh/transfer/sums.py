@@ -1,7 +1,8 @@
 """A partial sum in the pool, with a summary of each attempt's term in it."""
 
+import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,27 +10,24 @@ from numpy.typing import NDArray
 
 from burstmesh.errors import ProtocolError
 from burstmesh.training.codec import CHECKSUM_MODULUS
+from burstmesh.training.norm_summary import NormSummary
 from burstmesh.training.partial import (
     CheckedPartial,
     Partial,
-    add_checksum,
     has_checksum,
     merge_partials,
 )
-from burstmesh.training.projections import PROJECTION_BYTES
 
 TERM_DTYPE = np.dtype(
     [
         ("attempt_id", "<u8"),
         ("checksum", "<u8"),
         ("norm", "<f4"),
-        ("projections", f"V{PROJECTION_BYTES}"),
-        ("median_norm", "<f4"),
+        ("log_sum", "<f4"),
+        ("shard_count", "<u4"),
     ]
 )
-"""`norm` is that of the attempt's largest shard, unless its sum indicates a larger one. It is
-tested against a limit that only the terms' `median_norm` sets: that of an attempt's median shard.
-`projections` are zero for the native engine, whose terms are compared by checksum."""
+"""The last three fields are the attempt's part of a `NormSummary`."""
 _ID_AND_CHECKSUM = struct.Struct(f"<QQ{TERM_DTYPE.itemsize - 16}x")
 """For the few terms of a sum, this is several times faster than an array."""
 
@@ -41,8 +39,10 @@ class SummarizedPartial(NamedTuple):
     is_unverified: bool = False
     """Some term comes from weights that this process has yet to verify."""
 
-    def get_checked(self) -> CheckedPartial:
-        return add_checksum(self.partial, add_term_checksums(self.terms))
+    def get_checked(self, summary: NormSummary) -> CheckedPartial:
+        partial, checksum = self.partial, add_term_checksums(self.terms)
+        fields = (partial.step_id, partial.gradient_index, partial.shards, partial.packed)
+        return CheckedPartial(*fields, checksum, summary)
 
     def is_intact(self, size: int) -> bool:
         """Return whether the values have the checksum that the terms add up to."""
@@ -50,9 +50,9 @@ class SummarizedPartial(NamedTuple):
 
 
 def encode_term(
-    attempt_id: int, checksum: int, norm: float, projections: bytes = b"", median_norm: float = 0.0
+    attempt_id: int, checksum: int, norm: float, shard_norms: Collection[float] = ()
 ) -> bytes:
-    fields = (attempt_id, checksum, norm, projections, median_norm or norm)
+    fields = (attempt_id, checksum, norm, sum(map(math.log, shard_norms)), len(shard_norms))
     return np.array([fields], TERM_DTYPE).tobytes()
 
 

@@ -1,16 +1,16 @@
 """The interface between a worker's event thread and whatever computes its attempts."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from statistics import median_low
 from typing import NamedTuple, Protocol
 
 from burstmesh.config.run import ShardSettings
-from burstmesh.model.layout import GradientChunk
+from burstmesh.data.shard_rows import ShardRow
+from burstmesh.model.layout import LOSS_INDEX, GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed, unpack
-from burstmesh.training.projections import project_packed
+from burstmesh.training.norm_summary import scale_norm
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import Priority, SumBudget
 from burstmesh.transfer.messages import AttemptState, BoundaryKey, BoundaryKind, CanarySpec
@@ -63,10 +63,11 @@ class Job:
 class SumEmitter:
     """Finds memory for one job's sums, on the thread that computes them."""
 
-    def __init__(self, job: Job, is_exact: bool) -> None:
-        """Unless `is_exact`, CPU types differ in their bits, so terms need projections."""
+    def __init__(self, job: Job, rows: Sequence[ShardRow]) -> None:
+        """`rows` are those of the job's shards."""
         self._job = job
-        self._is_exact = is_exact
+        self._rows = dict(zip(job.shards, rows, strict=True))
+        self._longest_row = max(rows, key=lambda row: row.target_count)
         self._free_regions: list[memoryview] = []
         self._emitted_count = 0
         self._shard_norms: dict[int, dict[int, float]] = {}
@@ -77,9 +78,9 @@ class SumEmitter:
         self._free_regions.append(region)
 
     def add_shard_norm(self, gradient_index: int, shard: int, norm: float) -> None:
-        """A term reports its largest and its median shard, which the norm of the sum hides."""
-        if norm:
-            self._shard_norms.setdefault(gradient_index, {})[shard] = norm
+        """A term summarizes its shards' norms, which the norm of the sum hides."""
+        if scaled := scale_norm(norm, self._rows[shard], gradient_index == LOSS_INDEX):
+            self._shard_norms.setdefault(gradient_index, {})[shard] = scaled
 
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
@@ -87,16 +88,17 @@ class SumEmitter:
             sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
+        sum_norm = scale_norm(sum_norm, self._longest_row, not chunk.chunk)
         shard_norms = list(self._shard_norms.pop(chunk.index, {}).values())
-        shard_count = len(self._job.shards)
+        shard_count = len(shard_norms) or len(self._rows)
         largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / shard_count
         # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
-        median_norm = mean_norm if mean_norm >= largest_norm else median_low(shard_norms)
+        if mean_norm > largest_norm:
+            shard_norms = [mean_norm] * shard_count
         # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
         # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
         norm = max(largest_norm, sum_norm / math.sqrt(shard_count) if chunk.chunk else mean_norm)
-        projections = b"" if self._is_exact else project_packed(packed, chunk.size)
-        return encode_term(self._job.role_id, checksum, norm, projections, median_norm)
+        return encode_term(self._job.role_id, checksum, norm, shard_norms)
 
     def try_store(self, gradient_index: int, packed: Buffer, term: bytes) -> StoredSum | None:
         """Return None if the job has to wait until it is notified."""

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 import numpy as np
 
+from burstmesh.data.shard_rows import decode_row
 from burstmesh.kernels.threads import set_thread_count
 from burstmesh.memory import trim_heap
 from burstmesh.model.layout import BLOCK_SIZE, Chunk
@@ -177,7 +178,9 @@ class _JobRun:
         self._remaining_sum_count = len(job.gradient_indices)
         chunk_count = len(executor.engine.layout.gradient_chunks)
         self._batch_size = int(np.clip(chunk_count // _MIN_BATCH_COUNT, *_SUM_BATCH_RANGE))
-        self._emitter = SumEmitter(job, executor.run.model.engine == "native")
+        self._tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
+        rows = [decode_row(row, executor.run.model.context_length) for row in self._tokens]
+        self._emitter = SumEmitter(job, rows)
         self._stage_chunks: set[int] = set()
         """Those of the stage whose weights the listener was last asked for."""
         self._saved_at_s = 0.0
@@ -191,14 +194,13 @@ class _JobRun:
             with self.condition:
                 self.clock.set_state("computing")
             self.report_progress(0.0)
-            tokens = np.frombuffer(job.tokens, np.int32).reshape(len(job.shards), -1)
             checkpoint = {key: np.frombuffer(v, np.float32) for key, v in job.checkpoint.items()}
             indices = list(job.gradient_indices)
             lend = self._emitter.add_free_region
             executor.run_task(
                 job.step,
                 list(job.shards),
-                tokens,
+                self._tokens,
                 indices,
                 self,
                 checkpoint,

@@ -1,6 +1,6 @@
 """Identifies what selects PyTorch's kernels. Processes of one CPU type compute equal bits.
 
-Audits convict a host for one differing bit within a type, so any doubt yields separate types.
+One differing bit within a type quarantines a host, so any difference in the setup is another type.
 """
 
 import os

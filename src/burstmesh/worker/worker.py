@@ -35,7 +35,6 @@ from burstmesh.worker.compute import Compute, CorruptWeightsError, StoredSum
 from burstmesh.worker.meter import BusyMeter, MeteredRuntime
 from burstmesh.worker.prober import Prober
 from burstmesh.worker.step import WorkerServices, WorkerStep
-from burstmesh.worker.sum_checker import SumChecker
 
 _FETCH_REPORT_INTERVAL_S = 0.1
 """While its host waits for an aggregator's weights, the peer must soon learn if it is slow."""
@@ -105,10 +104,9 @@ class WorkerStateMachine:
             max_inline_count=2,
             unmaps_chunks=plan.only_verifies_weights,
         )
-        self._sum_checker = SumChecker(runtime, self._chunks, peer_link)
         staging = SumStaging(resources.shared_memory, plan.staging_bytes)
         self.outbox = Outbox(
-            runtime, self._connections, staging, self._verifier, self._sum_checker.handle_release
+            runtime, self._connections, staging, self._verifier
         )
         self._reducer = Reducer(runtime, self._chunks, self._budget, self, resources.shared_memory)
         self._checkpoints = CheckpointStore(
@@ -116,7 +114,7 @@ class WorkerStateMachine:
             plan.held_checkpoint_bytes,
             self._verifier,
             partial(self.handle_boundary_mismatch, is_loaded=False),
-            partial(peer_link.send, messages.HostFault("stage boundary")),
+            partial(peer_link.send, messages.CorruptBoundary()),
         )
         fields = (
             self._connections,
@@ -190,8 +188,6 @@ class WorkerStateMachine:
             case messages.WeightMismatch():
                 if message.generation == self.store.generation:
                     self._verifier.verify_chunks({message.chunk_index})
-            case messages.SumCheckRequest() if link is self._peer_link:
-                self._sum_checker.handle_request(message, self.outbox.sources.get(message.role_id))
             case messages.Boundary(role_id=None):
                 self._checkpoints.handle_boundary(link, message, payload)
             case messages.BoundaryOffer():
@@ -284,7 +280,7 @@ class WorkerStateMachine:
         return self.store.get_shared_location()
 
     def _send_audit_result(self, result: messages.AuditResult) -> None:
-        """A result from changed weights would accuse the audited host too."""
+        """A result from changed weights would quarantine the audited host too."""
         send_result = partial(self._peer_link.send, result)
         if self._plan.keeps_weights:
             self._verifier.verify_sums({result.gradient_index: result.term}, send_result)
@@ -355,7 +351,6 @@ class WorkerStateMachine:
         self._fetcher.start_generation()
         self._budget.capacity_bytes = self._plan.get_sum_capacity(False)
         self._checkpoints.start_generation(generation)
-        self._sum_checker.start_generation()
         self.step = WorkerStep(self._services, generation, state.step_id.step)
         if self.store.buffers:
             self._handle_new_weights()

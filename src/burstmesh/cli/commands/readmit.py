@@ -23,7 +23,7 @@ def readmit_repaired_host(
         ),
     ] = False,
 ) -> None:
-    """Let an excluded or suspect host compute for this peer's pool again."""
+    """Let an excluded or quarantined host compute for this peer's pool again."""
     from burstmesh.config.peer import load_peer_config
     from burstmesh.peer.control.client import submit_request
     from burstmesh.peer.control.requests import ReadmitHost

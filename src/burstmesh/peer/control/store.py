@@ -5,7 +5,7 @@ from pathlib import Path
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members, load_membership_step
 from burstmesh.config.toml import format_toml
-from burstmesh.directory import host_evidence
+from burstmesh.directory import fault_record_file
 from burstmesh.directory.approval_files import add_stored_approvals, load_all_approvals
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, Upgrade, UpgradeFile, load_upgrades
@@ -60,7 +60,7 @@ class DecisionStore:
 
     def readmit_host(self, host_name: str | None) -> None:
         copy_directory = find_digest_directory(self.directory)
-        host_evidence.readmit_host(self.directory, host_name, copy_directory)
+        fault_record_file.readmit_host(self.directory, host_name, copy_directory)
 
     def _write_upgrades(self, upgrades: UpgradeFile) -> None:
         self.write_file(self.directory / UPGRADE_FILE_NAME, format_toml(upgrades).encode())

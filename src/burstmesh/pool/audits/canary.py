@@ -1,4 +1,4 @@
-"""Computes each step's canary on the peer, and judges the workers that get another answer."""
+"""Computes each step's canary on the peer, and quarantines the hosts that get another answer."""
 
 import logging
 import math
@@ -9,6 +9,7 @@ from typing import TypeAlias
 from burstmesh.config.run import Precision
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.listener import PoolListener
+from burstmesh.pool.quarantine import HostMonitor
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import CanarySpec
 
@@ -19,29 +20,31 @@ ComputeCanary: TypeAlias = Callable[[int, Precision], bytes]
 
 _MIN_INTERVAL_BLOCKS = 50
 """A seed lasts for at least this many blocks of the run's shards, which bounds the peer's cost."""
-_DISPUTE_POLL_INTERVAL_S = 1.0
 
 
 class CanaryMonitor:
-    """Calls `on_verdict` when a mismatch is decided. Without `compute`, there are no canaries."""
+    """Calls `on_decision` when a mismatch is decided. Without `compute`, there are no canaries."""
 
     def __init__(
         self,
         context: PoolContext,
         manager: WorkerManager,
+        hosts: HostMonitor,
         compute: ComputeCanary | None,
         listener: PoolListener,
-        on_verdict: Callable[[], None],
+        on_decision: Callable[[], None],
         on_peer_fault: Callable[[str], None],
     ) -> None:
         self.spec: CanarySpec | None = None
         """The latest canary whose answer the peer has."""
-        self.doubted_workers: list[Worker] = []
+        self.failed_workers: list[Worker] = []
+        """Their mismatch awaits the peer's second answer. No sum is delivered meanwhile."""
         self._context = context
         self._manager = manager
+        self._hosts = hosts
         self._compute = compute
         self._listener = listener
-        self._on_verdict = on_verdict
+        self._on_decision = on_decision
         self._on_peer_fault = on_peer_fault
         self._is_computing = False
         self._reported_step = -1
@@ -82,11 +85,11 @@ class CanaryMonitor:
 
     def handle_mismatch(self, worker: Worker, spec: CanarySpec) -> None:
         """The peer computes the answer again, since its own may be the wrong one."""
-        if not self._compute or worker in self.doubted_workers:
+        if not self._compute or worker in self.failed_workers:
             return
         logger.warning("worker %s on host %s has failed a canary", worker.name, worker.host.name)
         self._context.record_event("canary_mismatch", worker, host=worker.host.name)
-        self.doubted_workers.append(worker)
+        self.failed_workers.append(worker)
         compute = partial(self._compute, spec.seed, spec.precision)
         self._context.runtime.submit(
             "canary", compute, partial(self._decide_mismatch, worker, spec)
@@ -109,20 +112,18 @@ class CanaryMonitor:
             callback()
         self.update_spec(is_fresh=True)
 
-    def _decide_mismatch(
-        self, worker: Worker, spec: CanarySpec, answer: bytes, was_disputed: bool = False
-    ) -> None:
+    def _decide_mismatch(self, worker: Worker, spec: CanarySpec, answer: bytes) -> None:
+        """The worker ends in any case. A host's second failure excludes it."""
+        reason = "computed a wrong answer for a canary"
         if answer != spec.answer:
             self.spec = None
             self._on_peer_fault(f"the peer has computed two answers for canary {spec.seed}")
         elif self._listener.is_canary_disputed():
-            decide = partial(self._decide_mismatch, worker, spec, answer, was_disputed=True)
-            self._context.runtime.call_later(_DISPUTE_POLL_INTERVAL_S, decide)
-            return
-        elif was_disputed:
-            self._manager.add_suspects([worker], "failed a canary whose answer other labs disputed")
+            logger.warning("other labs contradict the peer's canary, so no host is quarantined")
+        elif self._manager.is_trusted(worker):
+            self._hosts.quarantine_hosts([worker], reason)
         else:
-            self._manager.exclude_host(worker, "computed a wrong answer for a canary")
+            self._hosts.exclude_host(worker, f"{reason}, while in quarantine")
         self._manager.remove_worker(worker)
-        self.doubted_workers.remove(worker)
-        self._on_verdict()
+        self.failed_workers.remove(worker)
+        self._on_decision()

@@ -1,51 +1,44 @@
-"""Holds the mesh's proposals during a doubt, and retracts the sums of doubted workers."""
+"""Remembers which workers have computed the results that have left the pool in recent steps."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable
 
-from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.listener import PoolListener
-from burstmesh.transfer.messages import Host
+from burstmesh.pool.context import Worker
+from burstmesh.pool.sources import Attempt
+
+_KEPT_STEP_COUNT = 3
 
 
 class DeliveryLog:
-    def __init__(
-        self, context: PoolContext, listener: PoolListener, has_doubt: Callable[[], bool]
-    ) -> None:
-        self.is_held = False
-        self._context = context
-        self._listener = listener
-        self._has_doubt = has_doubt
-        self._workers: defaultdict[int, set[Worker]] = defaultdict(set)
-        """For each step that may be uncommitted, those whose unconfirmed terms have left."""
+    def __init__(self) -> None:
+        self._entries: defaultdict[int, set[tuple[bool, range, Worker]]] = defaultdict(set)
+        """By step: whether it was a repetition, the shards, and a worker that has affected them."""
 
     def start_step(self, step: int) -> None:
-        """The peer has committed every step before the one that produces the weights of `step`."""
-        version_step = self._context.run.get_version_step(step)
-        for committed_step in [s for s in self._workers if s < version_step]:
-            del self._workers[committed_step]
+        for old_step in [s for s in self._entries if s < step - _KEPT_STEP_COUNT]:
+            del self._entries[old_step]
 
-    def add_workers(self, step: int, workers: Iterable[Worker]) -> None:
-        self._workers[step].update(workers)
+    def add_attempt(self, attempt: Attempt) -> None:
+        task = attempt.task
+        self._entries[attempt.step].update((task.is_audit, task.indices, w) for w in attempt.lineage)
 
-    def update_hold(self, may_release: bool = False) -> None:
-        """Only a reconciliation ends a hold, so that every retraction precedes that."""
-        has_doubt = self._has_doubt()
-        if has_doubt != self.is_held and (has_doubt or may_release):
-            self.is_held = has_doubt
-            if has_doubt:
-                self._context.record_event("hold")
-            self._listener.handle_pool_hold(has_doubt)
+    def list_producers(self, step: int, indices: range) -> list[Worker]:
+        """Return the workers of the sums over `indices`, or else those of their repetitions."""
+        entries = [
+            (is_repetition, worker)
+            for is_repetition, other, worker in self._entries[step]
+            if other.start < indices.stop and indices.start < other.stop
+        ]
+        workers = [w for is_repetition, w in entries if not is_repetition] or [w for _, w in entries]
+        return sorted(set(workers), key=lambda worker: worker.ready_at)
 
-    def retract_steps(
-        self, hosts: Collection[Host], is_doubted: Callable[[Worker], bool], first_step: int = 0
-    ) -> None:
-        """Report `hosts`, with the steps that have an unconfirmed term of a doubted worker."""
-        entries = sorted(self._workers.items())
-        steps = [s for s, workers in entries if s >= first_step and any(map(is_doubted, workers))]
+    def take_untrusted_steps(self, is_trusted: Callable[[Worker], bool]) -> list[int]:
+        """Return and forget the steps with a sum of a worker that is no longer trusted."""
+        steps = [
+            step
+            for step, entries in sorted(self._entries.items())
+            if not all(is_repetition or is_trusted(w) for is_repetition, _, w in entries)
+        ]
         for step in steps:
-            del self._workers[step]
-        if steps:
-            self._context.record_event("late_audit")
-        names = ", ".join(dict.fromkeys(host.name for host in hosts))
-        self._listener.handle_pool_accusation(names, steps)
+            del self._entries[step]
+        return steps

@@ -1,85 +1,70 @@
-"""The terms of an assignment's totals. A step has 100,000, so they stay in their totals' arrays."""
+"""The attempts' terms in an assignment's totals: their checksums, producers and norms."""
 
-import math
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.pool.context import Worker
-from burstmesh.pool.sources import Attempt
-from burstmesh.training.shards import iterate_bits
+from burstmesh.pool.sources import Assignment, Attempt
+from burstmesh.training.norm_summary import LARGEST_TERM_COUNT, NormSummary, TermNorm
+from burstmesh.training.record import hash_bytes
 
 
-class Term(NamedTuple):
-    """One attempt's part of the sum of one chunk. See `TERM_DTYPE`."""
-
-    checksum: int
-    norm: float
-    projections: bytes
-    median_norm: float = 0.0
-
-
-class TermTable:
-    """The totals that list exactly `attempts`: a row for each total, a column for each attempt."""
-
-    def __init__(self, attempts: Sequence[Attempt]) -> None:
-        self.attempts = attempts
-        self.rows: dict[int, NDArray[np.void]] = {}
-        """By gradient index."""
+class AssignmentTerms:
+    def __init__(self, assignment: Assignment) -> None:
+        self.assignment = assignment
         self.chunks = 0
-        self.square_sums = np.zeros(len(attempts))
-        """Of each column's norms, without the loss, which is chunk 0."""
+        """The bit mask of the totals that have been added."""
+        self.unlogged_attempts: set[Attempt] = set()
+        """Those with a term in a total, until the caller takes them."""
+        self._tokens_digest = hash_bytes(assignment.tokens.tobytes())
+        self._producers: dict[int, list[Attempt]] = {}
+        """By gradient index."""
+        shape = (assignment.gradient_indices.bit_length(), len(assignment.indices))
+        self._checksums = np.zeros(shape, np.uint64)
+        """Each term's checksum is in the column of its first shard."""
 
-    def add_row(self, gradient_index: int, terms: NDArray[np.void]) -> None:
-        self.rows[gradient_index] = terms
+    @property
+    def is_complete(self) -> bool:
+        return self.chunks == self.assignment.gradient_indices
+
+    def add_total(
+        self, gradient_index: int, terms: NDArray[np.void], attempts: Mapping[int, Attempt]
+    ) -> NormSummary | None:
+        """Return the total's summary, or None if a term names no attempt of the assignment."""
+        known = map(attempts.get, terms["attempt_id"].tolist())
+        producers = [a for a in known if a and a.task.assignment is self.assignment]
+        if len(producers) < len(terms):
+            return None
+        ranges = [attempt.task.indices for attempt in producers]
+        columns = [indices.start - self.assignment.indices.start for indices in ranges]
+        self._checksums[gradient_index, columns] = terms["checksum"]
+        self._producers[gradient_index] = producers
+        self.unlogged_attempts.update(producers)
         self.chunks |= 1 << gradient_index
-        if gradient_index:
-            self.square_sums += np.square(terms["norm"], dtype=np.float64)
+        norms, checksums = terms["norm"], terms["checksum"]
+        largest = (
+            TermNorm(float(norms[i]), ranges[i].start, ranges[i].stop, int(checksums[i]))
+            for i in norms.argsort()[::-1][:LARGEST_TERM_COUNT].tolist()
+            if norms[i]
+        )
+        log_sum = float(terms["log_sum"].sum(dtype=np.float64))
+        return NormSummary(int(terms["shard_count"].sum()), log_sum, tuple(largest))
 
+    def add_checksums(self, gradient_indices: list[int], indices: range) -> list[int]:
+        """Return the checksum of each chunk's sum over `indices`, which are those of some task.
 
-class TaskTerms(Mapping[int, Term]):
-    """One task's terms by gradient index. They follow the tables that have its attempts."""
+        Tasks are only ever split, so no term straddles `indices`.
+        """
+        start = indices.start - self.assignment.indices.start
+        checksums = self._checksums[gradient_indices, start : start + len(indices)]
+        return list(checksums.sum(axis=1).tolist())
 
-    def __init__(self) -> None:
-        self.columns: dict[TermTable, int] = {}
+    def list_producers(self, gradient_index: int, indices: range) -> list[Worker]:
+        """Return the workers that may have affected that chunk's sum over `indices`."""
+        attempts = (a for a in self._producers[gradient_index] if a.task.indices.start in indices)
+        return [worker for attempt in attempts for worker in attempt.lineage]
 
-    @property
-    def chunks(self) -> int:
-        return sum(table.chunks for table in self.columns)
-
-    @property
-    def gradient_norm(self) -> float:
-        return math.sqrt(sum(table.square_sums[column] for table, column in self.columns.items()))
-
-    @property
-    def loss_norm(self) -> float:
-        return self[0].norm if self.chunks & 1 else 0.0
-
-    @property
-    def attempt_count(self) -> int:
-        return len({table.attempts[column] for table, column in self.columns.items()})
-
-    def get_lineage(self, gradient_index: int) -> tuple[Worker, ...]:
-        table = self._find_table(gradient_index)
-        return table.attempts[self.columns[table]].lineage
-
-    def __getitem__(self, gradient_index: int) -> Term:
-        table = self._find_table(gradient_index)
-        return Term(*table.rows[gradient_index][self.columns[table]].item()[1:])
-
-    def __iter__(self) -> Iterator[int]:
-        return iterate_bits(self.chunks)
-
-    def __len__(self) -> int:
-        return self.chunks.bit_count()
-
-    def __bool__(self) -> bool:
-        return bool(self.columns)
-
-    def _find_table(self, gradient_index: int) -> TermTable:
-        for table in self.columns:
-            if gradient_index in table.rows:
-                return table
-        raise KeyError(gradient_index)
+    def are_tokens_intact(self) -> bool:
+        return hash_bytes(self.assignment.tokens.tobytes()) == self._tokens_digest

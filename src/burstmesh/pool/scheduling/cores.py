@@ -23,7 +23,7 @@ def assign_threads(estimator: Estimator, schedulers: Sequence[Scheduler]) -> Non
     last_round_steps = {
         scheduler.step.step_id.step
         for scheduler in schedulers
-        if all(task.lost_workers or task.is_audit for task in scheduler.list_queued())
+        if all(task.lost_workers for task in scheduler.list_queued())
     }
     oldest_step, typical_work = schedulers[0].step.step_id.step, math.inf
     cpu_sets = dict.fromkeys(worker.cpu_set for worker in estimator.running)
@@ -40,7 +40,9 @@ def assign_threads(estimator: Estimator, schedulers: Sequence[Scheduler]) -> Non
         newer = [a for a in running if a.step != oldest_step and not (older and _lacks_weights(a))]
         older = [a for a in older if not (newer and a.state == "blocked")]
         attempts = older + newer
-        works = [attempt.remaining_work for attempt in attempts]
+        # A sample that has started late gets no more threads than the attempts that a step awaits.
+        max_work = max((a.remaining_work for a in attempts if a.task.is_awaited), default=math.inf)
+        works = [min(attempt.remaining_work, max_work) for attempt in attempts]
         indices = [i for i, a in enumerate(attempts) if _can_use_threads(estimator, a)]
         retry_indices = [i for i, a in enumerate(attempts) if a.task.lost_workers]
         if older and newer:
@@ -70,4 +72,4 @@ def _can_use_threads(estimator: Estimator, attempt: Attempt) -> bool:
     is_current = report.generation == attempt.worker.generation
     is_starting = attempt.report is None and is_current and not report.requested_weights
     can_compute = is_starting or attempt.state == "computing" or not attempt.thread_count
-    return can_compute and not estimator.is_impaired(attempt)
+    return can_compute and attempt.task.is_awaited and not estimator.is_impaired(attempt)

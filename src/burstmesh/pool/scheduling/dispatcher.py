@@ -7,7 +7,7 @@ A dispatch estimates each CPU set once. Each retry then updates only the sets th
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from itertools import islice
 from statistics import median_low
 
@@ -49,7 +49,6 @@ class Dispatcher:
         self._estimator = estimator
         self._scheduler = scheduler
         self._step = scheduler.step
-        self._eligibility = scheduler.create_eligibility()
         self._servers: Collection[Worker] = ()
         self._median_remaining_s: float | None = None
         """Of the running attempts, once the current dispatch has needed it."""
@@ -58,7 +57,7 @@ class Dispatcher:
         """`servers` are the workers that others depend on, which get an attempt last."""
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
-        self._median_remaining_s, self._eligibility = None, scheduler.create_eligibility()
+        self._median_remaining_s = None
         ranking = self._start_queued()
         if scheduler.list_queued() and not ranking.has_spare:
             connected_ids = {worker.name for worker in self._manager.connected.values()}
@@ -89,7 +88,7 @@ class Dispatcher:
         end_times = [
             min(scheduler.estimate_remaining_s(task), 2 * shard_s * task.role.work)
             for task in scheduler.iterate_tasks()
-            if task.role
+            if task.role and task.is_awaited
         ]
         queued = scheduler.list_queued()
         if shard_count := sum(len(task.indices) for task in queued):
@@ -113,13 +112,9 @@ class Dispatcher:
 
     def _start_queued(self) -> CpuSetRanking:
         """Return the states of the CPU sets afterwards."""
-        states, queued = self._create_states(), self._scheduler.list_queued()
-        tasks = [task for task in queued if not task.is_audit]
+        states, tasks = self._create_states(), self._scheduler.list_queued()
         ranking = CpuSetRanking(states, self._estimate_launches(states))
-        for task in [task for task in queued if task.is_audit]:
-            if not (self._start_audit(task, ranking) or ranking.has_spare):
-                break
-        queued_count = _count_queued_shards(queued)
+        queued_count = _count_queued_shards(tasks)
         for task in [task for task in tasks if task.lost_workers]:
             queued_count -= self._start_retry(task, ranking, queued_count)
         new_tasks = [task for task in tasks if not task.lost_workers]
@@ -180,29 +175,7 @@ class Dispatcher:
         delays = self._manager.launches.estimate_delays()
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
-    def _start_audit(self, task: Task, ranking: CpuSetRanking) -> bool:
-        """Return whether a worker was found."""
-        if spare := next(self._iterate_audit_spares(task, ranking.iterate_states()), None):
-            self._start_on_worker(task, spare.idle[0], ranking)
-        return spare is not None
 
-    def _iterate_audit_spares(
-        self, task: Task, states: Iterable[CpuSetState]
-    ) -> Iterator[CpuSetState]:
-        """A state prefers its fast workers, so it is created from the independent ones alone."""
-        is_eligible, running = (
-            self._eligibility.create_filter(task.avoided_workers),
-            self._estimator.running,
-        )
-        for state in states:
-            idle = [w for w in state.workers if w in state.idle_delays and w not in running]
-            if any(map(is_eligible, idle)):
-                workers, delays = (
-                    filter(is_eligible, state.workers),
-                    {w: state.idle_delays[w] for w in idle},
-                )
-                parts = create_states(self._estimator, workers, self._step.step_id.step, delays)
-                yield from (part for part in parts if part.idle)
 
     def _start_on_worker(self, task: Task, worker: Worker, ranking: CpuSetRanking) -> None:
         if (state := ranking.find_state(worker.cpu_set)) and worker in state.idle:
@@ -280,7 +253,7 @@ class Dispatcher:
         """Return whether any attempt has been cancelled."""
         estimator, scheduler, has_moved = self._estimator, self._scheduler, False
         queued_count = _count_queued_shards(scheduler.list_queued())
-        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed]
+        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed and not t.is_audit]
         # These are about to move too, so the first retries must leave them spares.
         impaired = {t for t in tasks if t.role and estimator.is_in_outage(t.role.worker)}
         for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
@@ -291,7 +264,6 @@ class Dispatcher:
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             # A move that only balances the load delays the task's next sum, so it needs free cores.
             usable = ranking.iterate_spares(needs_free_cores=not estimator.is_impaired(task.role))
-            usable = self._iterate_audit_spares(task, usable) if task.is_audit else usable
             throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if (
@@ -306,18 +278,15 @@ class Dispatcher:
             if has_spare or (estimator.is_silent(worker) and task.parents):
                 if estimator.is_slow_again(worker):
                     self._manager.replace_worker(worker)
-            elif task.is_audit or not (
+            elif not (
                 self._estimate_replacement_s(task.role) < limit_s
                 and self._manager.replace_worker(worker)
             ):
                 continue
             self._cancel_attempt(task.role, remaining_s, ranking)
             has_moved = True
-            if task.is_audit:
-                self._start_audit(task, ranking)
-            else:
-                queued_count += len(task.indices)
-                queued_count -= self._start_retry(task, ranking, queued_count + len(impaired))
+            queued_count += len(task.indices)
+            queued_count -= self._start_retry(task, ranking, queued_count + len(impaired))
         return has_moved
 
     def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:
@@ -343,11 +312,10 @@ class Dispatcher:
         delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
         if delay_s <= 0 or not attempt.worker.report.requested_weights:
             return None
-        is_eligible = self._eligibility.create_filter(task.avoided_workers)
         for spare in ranking.iterate_spares():
             for worker in spare.idle:
                 wait_s = self._estimate_weight_wait_s(worker, attempt.work)
-                if wait_s < math.inf and (not task.is_audit or is_eligible(worker)):
+                if wait_s < math.inf:
                     end_s = self._get_throughput(spare, task).estimate_end_s(len(task.indices))
                     remaining_s = scheduler.estimate_remaining_s(task) + delay_s
                     return worker if factor * (end_s + wait_s) < remaining_s else None

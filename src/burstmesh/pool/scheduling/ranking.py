@@ -4,7 +4,6 @@ import heapq
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import chain
 from typing import NamedTuple
 
 from burstmesh.pool.capacity import Throughput
@@ -65,8 +64,6 @@ class CpuSetRanking:
         """Yield the sets with an idle worker, best first."""
         return (entry.state for entry in (self._underused if needs_free_cores else self._spares))
 
-    def iterate_states(self) -> Iterator[CpuSetState]:
-        return (entry.state for entry in chain(self._spares, self._busy))
 
     def list_best(self, memory_domains: Iterable[str]) -> list[CpuSetState]:
         """Return the best sets and those of `memory_domains`, in their original order."""

@@ -5,7 +5,6 @@ import math
 from collections.abc import Collection, Iterator
 
 from burstmesh.pool.context import StepContext, Worker
-from burstmesh.pool.scheduling.eligibility import Eligibility
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.work import WorkModel
 from burstmesh.pool.sources import Assignment, Attempt, Task
@@ -17,6 +16,10 @@ class Scheduler:
     def __init__(self, step: StepContext, manager: WorkerManager, estimator: Estimator) -> None:
         self.step = step
         self.assignments: list[Assignment] = []
+        self.audit_tasks: list[Task] = []
+        """`RepetitionRunner` starts them, and each has only one attempt."""
+        self.reserved_worker: Worker | None = None
+        """An idle one that the dispatcher leaves for a sample."""
         self.attempts: dict[int, Attempt] = {}
         """Every attempt of this generation by role id, ended ones included."""
         self.running: dict[Worker, Attempt] = {}
@@ -30,46 +33,25 @@ class Scheduler:
     def iterate_tasks(self) -> Iterator[Task]:
         for assignment in self.assignments:
             yield from assignment.tasks
-            yield from assignment.audits
+        yield from self.audit_tasks
 
     def list_queued(self) -> list[Task]:
-        return [t for t in self.iterate_tasks() if t.needed and not (t.role or t.has_failed)]
+        tasks = (task for assignment in self.assignments for task in assignment.tasks)
+        return [task for task in tasks if task.needed and not (task.role or task.has_failed)]
 
-    def list_workers(self) -> list[Worker]:
-        """Return the computing workers on the hosts that may compute this step."""
-        workers, domains = self._manager.list_computing(), self.step.memory_domains
+    def list_workers(self, workers: list[Worker] | None = None) -> list[Worker]:
+        """Return those of `workers`, by default of all trusted ones, that may compute this step."""
+        workers = self._manager.list_computing() if workers is None else workers
+        domains = self.step.memory_domains
         return workers if domains is None else [w for w in workers if w.memory_domain in domains]
 
-    def create_eligibility(self) -> Eligibility:
-        return Eligibility(self._manager, self._estimator, self.list_workers)
-
-    def get_audit_timeout_s(self) -> float:
-        """An audit waits up to one task for a worker, and then takes as long."""
-        return 2 * self._estimator.median_task_duration_s + self._estimator.timeout_s
-
-    def add_audit_task(
-        self, assignment: Assignment, indices: range, avoided_workers: Collection[Worker]
-    ) -> Task:
-        task = Task(
-            input_id=(input_id := self._context.create_id()),
-            lineage_id=input_id,
-            missing=assignment.gradient_indices,
-            needed=assignment.gradient_indices,
-            assignment=assignment,
-            indices=indices,
-            avoided_workers=tuple(avoided_workers),
-            is_audit=True,
-        )
-        assignment.audits.append(task)
-        return task
-
     def remove_assignment(self, assignment: Assignment) -> None:
-        for task in assignment.tasks + assignment.audits:
+        for task in list(assignment.tasks):
             self.remove_task(task)
         self.assignments.remove(assignment)
 
     def remove_task(self, task: Task) -> None:
-        (task.assignment.audits if task.is_audit else task.assignment.tasks).remove(task)
+        (self.audit_tasks if task.is_audit else task.assignment.tasks).remove(task)
         # The last sum can arrive before the report of the attempt's end.
         self._end_attempt(task, "attempt_cancelled" if task.missing else "attempt")
 
@@ -128,13 +110,13 @@ class Scheduler:
             if task.role and task.needed & ~task.role.coverage:
                 self._end_attempt(task, "attempt_cancelled")
 
-    def list_idle(self) -> list[Worker]:
+    def list_idle(self, workers: list[Worker] | None = None) -> list[Worker]:
         return [
             worker
-            for worker in self.list_workers()
+            for worker in self.list_workers(workers)
             if not (worker in self._estimator.running or worker in self.step.bound_workers)
             and (worker.report.is_available or self._holds_only_other_sums(worker.report))
-            and not self._estimator.is_silent(worker)
+            and not (self._estimator.is_silent(worker) or worker is self.reserved_worker)
         ]
 
     def holds_open_sums(self, worker: Worker) -> bool:

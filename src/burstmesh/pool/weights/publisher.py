@@ -52,13 +52,6 @@ class PublishedWeights:
     server: WeightServer
     publish_chunk: Callable[[int, Buffer, bool], None]
     """Takes the chunk's index, its buffer, and whether to encode its delta."""
-    copy_weights: Callable[[], int]
-    """Overwrites the previous copy with these chunks, and returns the copy's generation. That is
-    negative, so that no delta applies to it."""
-
-    @property
-    def has_all_chunks(self) -> bool:
-        return len(self.store.buffers) == len(self.store.sizes)
 
 
 class WeightPublisher:
@@ -68,13 +61,11 @@ class WeightPublisher:
         self._context = context
         self._runtime = context.runtime
         self._memory = memory
-        self._slots: list[_Slot] = []
-        self._copy = self._create_slot()
-        self._copy.is_shared = True
+        self._slots = [self._create_slot()]
         self._sharing_count = 0
         """The jobs that copy chunks from before the first local request for their slot."""
         self._waiting_requests: list[tuple[Link, WeightRequest]] = []
-        self.sizes = self._copy.store.sizes
+        self.sizes = self._slots[0].store.sizes
 
     @property
     def sent_bytes(self) -> int:
@@ -88,8 +79,7 @@ class WeightPublisher:
         slot = next((s for s in reversed(closed) if s.is_shared), closed[0])
         slot.is_open = True
         slot.store.start_generation(generation)
-        functions = (partial(self._publish_chunk, slot), partial(self._copy_weights, slot.store))
-        return PublishedWeights(slot.store, slot.server, *functions)
+        return PublishedWeights(slot.store, slot.server, partial(self._publish_chunk, slot))
 
     def close_generation(self, generation: int) -> None:
         for slot in self._slots:
@@ -97,7 +87,7 @@ class WeightPublisher:
 
     def is_claim_corrupt(self, generation: int) -> bool:
         """A lost page of a spill file reads as zeros, which readers take for a reused segment."""
-        slots = (slot for slot in (*self._slots, self._copy) if slot.is_open or slot is self._copy)
+        slots = (slot for slot in self._slots if slot.is_open)
         return any(slot.store.segments.is_own_claim_corrupt(generation) for slot in slots)
 
     def handle_request(self, link: Link, request: WeightRequest) -> None:
@@ -111,12 +101,12 @@ class WeightPublisher:
             if self._sharing_count:
                 self._waiting_requests.append((link, request))
                 return
-        for slot in (*self._slots, self._copy):
+        for slot in self._slots:
             slot.server.handle_request(link, request)
 
     def handle_close(self, link: Link) -> None:
         self._waiting_requests = [item for item in self._waiting_requests if item[0] is not link]
-        for slot in (*self._slots, self._copy):
+        for slot in self._slots:
             slot.server.handle_close(link)
 
     def _create_slot(self) -> _Slot:
@@ -142,18 +132,6 @@ class WeightPublisher:
                 job = partial(_copy_buffer, output, buffer)
                 self._runtime.submit(_get_queue_name(index), job, partial(add_chunk, index))
 
-    def _copy_weights(self, source: WeightStore) -> int:
-        generation = -self._context.create_id()
-        self._copy.store.start_generation(generation)
-
-        def copy_chunk(output: memoryview, buffer: Buffer, digest: bytes) -> tuple[bytes, None]:
-            _copy_buffer(output, buffer)
-            return digest, None
-
-        for index, buffer in source.buffers.items():
-            job = partial(copy_chunk, self._copy.view_chunk(index), buffer, source.digests[index])
-            self._submit_write(self._copy, index, buffer, job)
-        return generation
 
     def _publish_chunk(self, slot: _Slot, index: int, buffer: Buffer, needs_delta: bool) -> None:
         generation = slot.store.generation
@@ -189,7 +167,7 @@ class WeightPublisher:
                 store.add_chunk(chunk_index, digest, holder)
                 if delta:
                     store.add_delta(chunk_index, delta, digest)
-                if len(store.buffers) == len(store.sizes) and slot is not self._copy:
+                if len(store.buffers) == len(store.sizes):
                     digests = tuple(store.digests[index] for index in range(len(store.sizes)))
                     self.latest_digests = WeightDigests(generation, digests)
                     self._context.record_event("weights_published", generation=generation)

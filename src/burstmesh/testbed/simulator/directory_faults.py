@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from burstmesh.config.approvals import ApprovalSet, get_approver_id
 from burstmesh.directory.upgrades import UpgradeFile
-from burstmesh.pool.evidence import HostEvidence
+from burstmesh.pool.fault_records import FaultRecords
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
@@ -90,7 +90,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
 
         def damage_evidence(peer: SimulatedPeer) -> None:
             self._stop_peer("evidence_damage", peer, loses_power=False)
-            self._replace_evidence(peer, HostEvidence(is_incomplete=True))
+            self._replace_evidence(peer, FaultRecords(is_incomplete=True))
 
         self._schedule_fault(damage_evidence)
 

@@ -27,7 +27,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.pool.evidence import EvidenceStorage, HostEvidence
+from burstmesh.pool.fault_records import FaultRecordStorage, FaultRecords
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
@@ -121,7 +121,7 @@ class SimulatedPeer:
         self.approvals = ApprovalSet()
         """The files of this lab's own approvals, and its peer's copy of every lab's."""
         self.upgrade_file = UpgradeFile()
-        self.host_evidence = HostEvidence()
+        self.fault_records = FaultRecords()
         self.before_start: Callable[[], None] = lambda: None
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
@@ -278,7 +278,7 @@ class SimulatedPeer:
             self.launcher,
             self.launcher.peer_memory,
             self.launcher.create_peer_compute(scenario.run),
-            EvidenceStorage(self.host_evidence, self._queue_evidence),
+            FaultRecordStorage(self.fault_records, self._queue_records),
         )
         core = self._core = PeerCore(
             settings, ports, pool_setup, membership, store, restored, vote_file, self._start_pool()
@@ -334,13 +334,13 @@ class SimulatedPeer:
             except WriteError:
                 self.process.call_later(1.0, self._copy_latest_members)
 
-    def _queue_evidence(self, evidence: HostEvidence, on_saved: Callable[[], None]) -> None:
+    def _queue_records(self, evidence: FaultRecords, on_saved: Callable[[], None]) -> None:
         assert self.node
-        self.node.disk.submit(partial(self._save_evidence, evidence), on_saved)
+        self.node.disk.submit(partial(self._save_records, evidence), on_saved)
 
-    def _save_evidence(self, evidence: HostEvidence) -> None:
+    def _save_records(self, evidence: FaultRecords) -> None:
         self._start_write("hosts.json")
-        self.host_evidence = evidence
+        self.fault_records = evidence
 
     def _start_write(self, name: str) -> None:
         self._reach_fault_point("disk")

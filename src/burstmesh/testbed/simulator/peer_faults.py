@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from burstmesh.config.approvals import ApprovalSet
 from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.membership import Members
-from burstmesh.pool.evidence import HostEvidence
+from burstmesh.pool.fault_records import FaultRecords
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.schedule import MemoryTarget
@@ -38,7 +38,7 @@ class _Backup(NamedTuple):
     approvals: ApprovalSet = ApprovalSet()
     upgrade_file: UpgradeFile = UpgradeFile()
     members_file: MembersBackup | None = None
-    host_evidence: HostEvidence = HostEvidence()
+    fault_records: FaultRecords = FaultRecords()
 
 
 def get_tolerated_disk_count(member_count: int) -> int:
@@ -60,7 +60,7 @@ class PeerFaultInjector(FaultInjector):
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
             files = peer.approvals, peer.upgrade_file, self._back_up_members(peer)
-            backup = _Backup(peer.disk.copy_contents(), *files, peer.host_evidence)
+            backup = _Backup(peer.disk.copy_contents(), *files, peer.fault_records)
             self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
@@ -308,19 +308,19 @@ class PeerFaultInjector(FaultInjector):
             peer.before_start = partial(self._copy_members_after_reboot, peer)
         peer.members_file = backup.file
 
-    def _replace_evidence(self, peer: SimulatedPeer, evidence: HostEvidence) -> None:
+    def _replace_evidence(self, peer: SimulatedPeer, evidence: FaultRecords) -> None:
         """Incomplete `evidence` makes every host suspect, until `readmit --unlisted`."""
 
         def readmit_hosts() -> None:
             peer.stop()
-            peer.host_evidence = replace(
-                peer.host_evidence, is_incomplete=False, confirmed_domains=()
+            peer.fault_records = replace(
+                peer.fault_records, is_incomplete=False, confirmed_domains=()
             )
             peer.start()
 
-        if evidence != peer.host_evidence:
+        if evidence != peer.fault_records:
             self._world.record_event("evidence_replacement", peer.name)
-        peer.host_evidence = evidence
+        peer.fault_records = evidence
         if evidence.is_incomplete:
             self._schedule_end(readmit_hosts, self._random.uniform(1, 30))
 

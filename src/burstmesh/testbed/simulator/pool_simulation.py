@@ -10,7 +10,7 @@ import numpy as np
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.pool.evidence import EvidenceStorage
+from burstmesh.pool.fault_records import FaultRecordStorage
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Identity
 from burstmesh.testbed.simulator import engine
@@ -50,7 +50,7 @@ class PoolSimulation:
         faults: WorkerFaults,
         peer_megabits_per_s: float = 1000.0,
         seed: int = 0,
-        evidence_storage: EvidenceStorage | None = None,
+        fault_record_storage: FaultRecordStorage | None = None,
     ) -> None:
         self.world = World(seed)
         self.network = Network(self.world)
@@ -65,7 +65,7 @@ class PoolSimulation:
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
         self._generator = np.random.default_rng(seed)
-        self._peer_settings = (config, profile, peer_megabits_per_s, evidence_storage)
+        self._peer_settings = (config, profile, peer_megabits_per_s, fault_record_storage)
         self._start_peer()
 
     def restart_peer(self, stale_workers: Collection[SimulatedWorker]) -> None:
@@ -79,7 +79,7 @@ class PoolSimulation:
 
     def _start_peer(self) -> None:
         scaled_model = self.scaled_model
-        config, profile, peer_megabits_per_s, evidence_storage = self._peer_settings
+        config, profile, peer_megabits_per_s, fault_record_storage = self._peer_settings
         self.process = Process(self.world, "peer", scaled_model.scale * CHUNK_SIZE * 1e-9)
         rate = scaled_model.scale_rate(peer_megabits_per_s)
         self.host = SimulatedHost(
@@ -97,7 +97,7 @@ class PoolSimulation:
             self.launcher.peer_memory,
             self,
             self.launcher.create_peer_compute(scaled_model.run),
-            evidence_storage,
+            fault_record_storage,
         )
         self.host.services[POOL_PROTOCOL.name] = self.pool
         self.host.listen("peer")

@@ -1,6 +1,6 @@
-"""Keeps a copy of the pool's evidence about hosts at the other members, in the approval ledger.
+"""Keeps a copy of the pool's excluded hosts at the other members, in the approval ledger.
 
-A restored hosts.json lacks the later accusations. The pool delivers no sum while a reachable member
+A restored hosts.json lacks the later exclusions. The pool delivers no sum while a reachable member
 holds a copy that it has not merged, and it replaces that copy only after a majority has answered.
 The latest copy counts, also if an earlier key of the lab has written it.
 """
@@ -18,23 +18,23 @@ from burstmesh.config.approvals import (
 from burstmesh.config.members import Member
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
-from burstmesh.pool.evidence import HostEvidence
-from burstmesh.pool.workers import WorkerManager
+from burstmesh.pool.fault_records import FaultRecords
+from burstmesh.pool.pool import Pool
 
 
-class EvidenceReplica:
-    def __init__(self, node: MeshNode, manager: WorkerManager, own_member: Member) -> None:
+class ExclusionReplica:
+    def __init__(self, node: MeshNode, pool: Pool, own_member: Member) -> None:
         self._node = node
-        self._manager = manager
+        self._pool = pool
         self._key = get_approver_id(own_member)
         self._name = own_member.name
-        self._sequence, self._shared = 0, HostEvidence()
+        self._sequence, self._shared = 0, FaultRecords()
         """Of the latest copy that this process has merged or published."""
         self._announced_keys = {self._key}
         """Includes this lab's earlier keys for which a heartbeat has named a copy."""
         node.ledger.on_heartbeat = self._handle_heartbeat
         node.ledger.on_tick = self._update_lone_copy
-        manager.ledger.is_outdated = self._is_outdated
+        pool.manager.ledger.is_outdated = self._is_outdated
 
     def _list_own_keys(self, sequences: ApprovalSequences) -> list[str]:
         return [key for key in sequences.hosts if is_approver_id(key, self._name)]
@@ -64,20 +64,20 @@ class EvidenceReplica:
         )
         copy = ledger.approvals.hosts.get(key)
         if copy and copy.sequence > self._sequence:
-            self._sequence, self._shared = copy.sequence, _decode_evidence(copy.content)
+            self._sequence, self._shared = copy.sequence, _decode_records(copy.content)
             if key != self._key:  # That key may have been replaced for a leak.
-                self._shared = replace(self._shared, readmissions={})
-            self._manager.merge_evidence(self._shared)
-        accusations = self._manager.ledger.evidence.select_accusations()
-        if accusations != self._shared and ledger.is_current:
+                self._shared = replace(self._shared, readmission_events={})
+            self._pool.hosts.merge_records(self._shared)
+        records = replace(self._pool.manager.ledger.records, quarantines=())
+        if records != self._shared and ledger.is_current:
             now_ns = int(1e9 * self._node.context.ports.get_wall_time())
-            self._sequence, self._shared = max(now_ns, self._sequence + 1), accusations
-            copy = EvidenceCopy(sequence=self._sequence, content=msgspec.json.encode(accusations))
+            self._sequence, self._shared = max(now_ns, self._sequence + 1), records
+            copy = EvidenceCopy(sequence=self._sequence, content=msgspec.json.encode(records))
             ledger.add_approvals(ApprovalSet(hosts={self._key: copy}))
 
 
-def _decode_evidence(content: bytes) -> HostEvidence:
+def _decode_records(content: bytes) -> FaultRecords:
     try:
-        return msgspec.json.decode(content, type=HostEvidence)
+        return FaultRecords.decode_json(content)
     except (msgspec.DecodeError, ValueError):
-        return HostEvidence.create_incomplete()
+        return FaultRecords.create_incomplete()

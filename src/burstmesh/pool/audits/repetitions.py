@@ -1,0 +1,246 @@
+"""Computes shards again, on a worker that is as independent of their producers as possible."""
+
+import math
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+from burstmesh.pool.audits.rotation import SampleRotation
+from burstmesh.pool.context import Worker
+from burstmesh.pool.domains import is_independent
+from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.sources import Assignment, Attempt, Task
+from burstmesh.pool.usage import UsageMeter
+from burstmesh.pool.workers import RESTART_TIMEOUT_S, WorkerManager
+from burstmesh.training.norm_summary import RepeatedTerm
+from burstmesh.transfer.messages import AuditResult
+from burstmesh.transfer.sums import decode_terms
+
+_SLOW_FACTOR = 1.5
+"""A worker that needs this many times the median for a shard may not finish within a step."""
+_TIMEOUT_TASK_COUNT = 16
+"""After this many task durations without any finished repetition, any worker may compute one."""
+
+
+class Distance(IntEnum):
+    """How far a repetition is from the worker that it checks."""
+
+    SAME_WORKER = 0
+    SAME_MACHINE = 1
+    OTHER_MACHINE = 2
+    """It may still be another container on that kernel, or that machine after a reboot."""
+    INDEPENDENT = 3
+
+
+def get_distance(worker: Worker | None, producer: Worker) -> Distance:
+    """None stands for a worker of another lab."""
+    if worker is None or is_independent(worker, producer):
+        return Distance.INDEPENDENT
+    if worker.machine_id != producer.machine_id:
+        return Distance.OTHER_MACHINE
+    return Distance.SAME_WORKER if worker is producer else Distance.SAME_MACHINE
+
+
+@dataclass(eq=False)
+class Repetition:
+    """Chunk sets are bit masks of gradient indices."""
+
+    attempt: Attempt | None
+    """None if another lab computes it."""
+    is_trusted: bool = True
+    """False on a quarantined host, whose results confirm nothing."""
+    terms: dict[int, RepeatedTerm] = field(default_factory=dict)
+    chunks: int = 0
+    compared_chunks: int = 0
+    differing_index: int | None = None
+    """The first chunk that has been found to differ from the original."""
+    is_finite: bool = True
+    is_complete: bool = False
+
+    @property
+    def worker(self) -> Worker | None:
+        return self.attempt.worker if self.attempt else None
+
+    def add_term(self, gradient_index: int, term: RepeatedTerm) -> None:
+        self.terms[gradient_index] = term
+        self.chunks |= 1 << gradient_index
+
+
+@dataclass(eq=False, kw_only=True)
+class RepetitionJob:
+    """Consecutive shards, and their repetitions that are running or complete."""
+
+    assignment: Assignment
+    indices: range
+    producers: dict[Worker, None]
+    """The workers whose results the repetitions check."""
+    created_at: float
+    needs_equal_bits: bool = False
+    """Only a worker of the producers' CPU type may repeat it."""
+    machine_id: str | None = None
+    """If set, the next repetition must be on that machine."""
+    is_overdue: bool = False
+    repetitions: list[Repetition] = field(default_factory=list)
+
+    def accepts_worker(self, worker: Worker) -> bool:
+        has_type = not self.needs_equal_bits or all(
+            producer.cpu_type == worker.cpu_type for producer in self.producers
+        )
+        return has_type and self.machine_id in (None, worker.machine_id)
+
+
+class RepetitionRunner:
+    """Belongs to one step. A repetition has one attempt, and ends with it."""
+
+    def __init__(
+        self,
+        manager: WorkerManager,
+        estimator: Estimator,
+        scheduler: Scheduler,
+        usage: UsageMeter,
+        rotation: SampleRotation,
+    ) -> None:
+        self._context = scheduler.step.pool
+        self._manager = manager
+        self._estimator = estimator
+        self._scheduler = scheduler
+        self._usage = usage
+        self._rotation = rotation
+        self._running: dict[Task, Repetition] = {}
+        self._progress_at = -math.inf
+        self._candidates: list[Worker] = []
+        """Each machine's two oldest trusted workers, which stand for its others."""
+
+    def update_candidates(self) -> None:
+        """Call this before `list_unchecked`. A host whose workers restart still counts."""
+        machines: dict[str, list[Worker]] = {}
+        for worker in self._manager.list_computing():
+            machines.setdefault(worker.machine_id, []).append(worker)
+        for worker in self._manager.list_recently_lost():
+            machines.setdefault(worker.machine_id, [worker])
+        self._candidates = [worker for workers in machines.values() for worker in workers[:2]]
+        if self._scheduler.step.memory_domains is not None:  # Some hosts await the older step's end.
+            self._progress_at = self._context.get_time()
+
+    def find_distance(self, job: RepetitionJob, producer: Worker) -> Distance | None:
+        """Return the greatest distance from `producer` at which the pool can repeat `job`."""
+        workers = filter(job.accepts_worker, self._candidates)
+        return max((get_distance(worker, producer) for worker in workers), default=None)
+
+    def list_unchecked(self, job: RepetitionJob, needs_complete: bool = False) -> list[Worker]:
+        """Return the producers that have no repetition at their greatest distance."""
+        workers = [r.worker for r in job.repetitions if r.is_complete or not needs_complete]
+        return [
+            producer
+            for producer in job.producers
+            if not any(self._can_check(job, worker, producer) for worker in workers)
+        ]
+
+    def remove_lost_repetitions(self, job: RepetitionJob) -> None:
+        for repetition in list(job.repetitions):
+            if attempt := repetition.attempt:
+                is_distrusted = repetition.is_trusted != self._manager.is_trusted(attempt.worker)
+                if is_distrusted or not (repetition.is_complete or attempt.task.role):
+                    self.stop_repetitions(job, [repetition])
+
+    def start_next_repetition(self, job: RepetitionJob, idle: list[Worker], is_awaited: bool) -> None:
+        """Start one on a worker of `idle` if `job` needs it, and remove that worker from `idle`."""
+        shard_s = self._estimator.median_shard_s or math.inf
+        timeout_s = RESTART_TIMEOUT_S + _TIMEOUT_TASK_COUNT * shard_s * len(job.indices)
+        waited_s = self._context.get_time() - max(job.created_at, self._progress_at)
+        attempts = [r.attempt for r in job.repetitions if r.attempt and not r.is_complete]
+        job.is_overdue |= is_awaited and not attempts and waited_s > timeout_s
+        for attempt in attempts:
+            attempt.task.is_awaited = is_awaited
+        late = [a for a in attempts if is_awaited and self._estimator.is_impaired(a)]
+        if not idle or (attempts and not late):
+            return
+        producers = self.list_unchecked(job, needs_complete=True)
+        if job.repetitions and not (producers or late):
+            return
+        workers = [
+            worker
+            for worker in filter(job.accepts_worker, idle)
+            if all(self._can_check(job, worker, producer) for producer in producers[:1])
+        ]
+        worker = self.choose_worker(workers, producers)
+        if worker and all(self._is_slower_than_restart(attempt, worker) for attempt in late):
+            self.stop_repetitions(job, [self._running[attempt.task] for attempt in late])
+            self.start_repetition(job, worker, is_awaited)
+            idle.remove(worker)
+
+    def start_repetition(self, job: RepetitionJob, worker: Worker, is_awaited: bool) -> None:
+        """It has an assignment of its own, so that it can outlast that of `job`."""
+        assignment, indices = job.assignment, job.indices
+        fields = (indices, assignment.get_tokens(indices), assignment.gradient_indices)
+        own = Assignment(self._context.create_id(), *fields, assignment.step)
+        task = own.create_task(self._context.create_id())
+        task.is_audit, task.is_awaited = True, is_awaited
+        self._scheduler.audit_tasks.append(task)
+        self._scheduler.start_attempt(task, worker)
+        self._running[task] = Repetition(task.role, self._manager.is_trusted(worker))
+        job.repetitions.append(self._running[task])
+        self._rotation.add_participant(worker)
+
+    def stop_repetitions(self, job: RepetitionJob, repetitions: Iterable[Repetition]) -> None:
+        for repetition in list(repetitions):
+            job.repetitions.remove(repetition)
+            self._remove_task(repetition)
+
+    def handle_result(self, worker: Worker, message: AuditResult) -> bool:
+        """Return whether a repetition is now complete."""
+        for attempt_id, checksum, norm, *_ in decode_terms(message.term).tolist()[:1]:
+            attempt, index = self._scheduler.attempts.get(attempt_id), message.gradient_index
+            repetition = self._running.get(attempt.task) if attempt else None
+            if attempt and repetition and attempt.worker is worker and attempt.chunks >> index & 1:
+                repetition.add_term(index, RepeatedTerm(checksum, norm))
+                if repetition.chunks == attempt.chunks:
+                    attempt.task.restrict_chunks(0)
+                    self._finish_repetition(repetition)
+                return repetition.is_complete
+        return False
+
+    def handle_range_error(self, task: Task) -> None:
+        self._running[task].is_finite = False
+        self._finish_repetition(self._running[task])
+
+
+    def choose_worker(self, workers: Iterable[Worker], producers: Collection[Worker]) -> Worker | None:
+        """Return the one of `workers` that is farthest from `producers`, and delays the least."""
+        estimator = self._estimator
+        max_shard_s = _SLOW_FACTOR * (estimator.median_shard_s or math.inf)
+
+        def get_priority(worker: Worker) -> tuple[float, ...]:
+            is_slow = estimator.is_throttled(worker) or estimator.get_link_delay_s(worker) > 0
+            attempt_count = len(estimator.get_remaining_works(worker.cpu_set))
+            return (
+                -min((get_distance(worker, producer) for producer in producers), default=0),
+                is_slow or estimator.estimate_shard_s(worker) > max_shard_s,
+                attempt_count >= worker.cpu_set.core_count,
+                *self._rotation.get_rank(worker),
+            )
+
+        return min(workers, key=get_priority, default=None)
+
+    def _can_check(self, job: RepetitionJob, worker: Worker | None, producer: Worker) -> bool:
+        distance = get_distance(worker, producer)
+        if job.is_overdue or distance is Distance.INDEPENDENT:
+            return True
+        return distance >= (self.find_distance(job, producer) or Distance.SAME_WORKER)
+
+    def _is_slower_than_restart(self, attempt: Attempt, spare: Worker) -> bool:
+        restart_s = attempt.work * self._estimator.estimate_shard_s(spare)
+        remaining_s = self._estimator.estimate_remaining_s(attempt)
+        return remaining_s > _SLOW_FACTOR * (restart_s + self._estimator.get_delay_s(spare))
+
+    def _finish_repetition(self, repetition: Repetition) -> None:
+        repetition.is_complete = True
+        if repetition.is_trusted:
+            self._progress_at = self._context.get_time()
+        self._remove_task(repetition)
+
+    def _remove_task(self, repetition: Repetition) -> None:
+        if repetition.attempt and self._running.pop(task := repetition.attempt.task, None):
+            self._usage.close_assignment(task.assignment, self._scheduler)
+            self._scheduler.remove_task(task)

@@ -1,0 +1,76 @@
+"""Repeats the shards that the leader or another lab asks for, and returns only their checksums."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from burstmesh.pool.audits.deliveries import DeliveryLog
+from burstmesh.pool.audits.repetitions import RepetitionJob, RepetitionRunner
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.scheduling.cpu_sets import get_task_limits
+from burstmesh.pool.sources import Assignment
+from burstmesh.training.codec import CHECKSUM_MODULUS
+from burstmesh.training.norm_summary import RepeatedTerm, RepetitionResult
+
+
+class RepetitionRequests:
+    """Belongs to one step. Calls `on_result` once for each range, unless the step closes first."""
+
+    def __init__(
+        self,
+        context: PoolContext,
+        runner: RepetitionRunner,
+        deliveries: DeliveryLog,
+        on_result: Callable[[range, RepetitionResult], None],
+    ) -> None:
+        self.pending: dict[range, list[RepetitionJob]] = {}
+        """Each range is divided into tasks that fit this pool's memory plan."""
+        self._context = context
+        self._runner = runner
+        self._deliveries = deliveries
+        self._on_result = on_result
+
+    def add_request(self, step: int, indices: range, tokens: NDArray[np.int32]) -> None:
+        context, all_chunks = self._context, (1 << len(self._context.chunks)) - 1
+        assignment = Assignment(context.create_id(), indices, tokens, all_chunks, step)
+        size = get_task_limits(context, step).largest
+        jobs = [
+            RepetitionJob(
+                assignment=assignment,
+                indices=(part := indices[offset : offset + size]),
+                producers=dict.fromkeys(self._deliveries.list_producers(step, part)),
+                created_at=context.get_time(),
+            )
+            for offset in range(0, len(indices), size)
+        ]
+        self.pending.setdefault(indices, jobs)
+
+    def start_repetitions(self, idle: list[Worker]) -> None:
+        for job in [job for jobs in self.pending.values() for job in jobs]:
+            if not any(repetition.is_complete for repetition in job.repetitions):
+                self._runner.start_next_repetition(job, idle, is_awaited=True)
+
+    def deliver_results(self) -> None:
+        for indices, jobs in list(self.pending.items()):
+            for job in jobs:
+                self._runner.remove_lost_repetitions(job)
+            parts = [r for job in jobs for r in job.repetitions if r.is_complete]
+            if len(parts) < len(jobs) or not self.pending.pop(indices, None):
+                continue
+            for attempt in filter(None, (part.attempt for part in parts)):
+                self._deliveries.add_attempt(attempt)
+            result = tuple(
+                RepeatedTerm(
+                    sum(part.terms[index].checksum for part in parts) % CHECKSUM_MODULUS,
+                    max(part.terms[index].norm for part in parts),
+                )
+                for index in range(len(self._context.chunks))
+                if all(part.is_finite for part in parts)
+            )
+            self._on_result(indices, result)
+
+    def close(self) -> None:
+        while self.pending:
+            for job in self.pending.popitem()[1]:
+                self._runner.stop_repetitions(job, job.repetitions)

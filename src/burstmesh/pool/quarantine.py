@@ -1,0 +1,179 @@
+"""Decides which hosts a pool trusts.
+
+| State       | Computes                            | Ends with                                   |
+|-------------|-------------------------------------|---------------------------------------------|
+| Trusted     | Everything                          | A mismatch, or another fault                |
+| Unverified  | Everything; its sums wait for audits| One match                                   |
+| Quarantined | Only duplicates                     | RETURN_MATCH_COUNT matches, or one mismatch |
+| Excluded    | Nothing; its workers are refused    | `burstmesh readmit`                         |
+
+A host is unverified if it may be a recorded one under another boot id or name, or if one of its
+results had a mismatch that is no proof of a fault.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+
+from msgspec.structs import replace
+
+from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.domains import choose_host_keys, list_host_keys
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords
+from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import Host
+
+logger = logging.getLogger(__name__)
+
+RETURN_MATCH_COUNT = 20
+_MAX_HOST_COUNT = 4096
+
+
+class HostMonitor:
+    """Calls `on_distrust` with the names of the hosts that it has quarantined or excluded."""
+
+    def __init__(
+        self,
+        context: PoolContext,
+        manager: WorkerManager,
+        on_distrust: Callable[[str], None],
+        on_peer_fault: Callable[[str], None],
+    ) -> None:
+        self._context = context
+        self._manager = manager
+        self._ledger = manager.ledger
+        self._on_distrust = on_distrust
+        self._on_peer_fault = on_peer_fault
+        self._verifications: dict[str, bool] = {}
+        """By machine id: whether its latest duplicate since the latest record has matched."""
+        self._match_counts: Counter[FaultRecord] = Counter()
+        self._matched_steps: dict[Host, int] = {}
+        """The step of each host's latest match."""
+        self._corrupt_machine_ids: set[str] = set()
+        """The machines that have had one corrupt transfer."""
+        self._peer_counterpart_id: str | None = None
+        """The machine that has had one with the peer."""
+
+    def is_unverified(self, worker: Worker) -> bool:
+        if (is_verified := self._verifications.get(worker.machine_id)) is not None:
+            return not is_verified
+        records = self._ledger.records
+        return records.is_incomplete or any(
+            record.may_cover_host(worker.host)
+            for record in (*records.exclusions, *records.quarantines)
+        )
+
+    def require_verification(self, workers: Iterable[Worker]) -> None:
+        self._verifications |= {worker.machine_id: False for worker in workers}
+
+    def add_match(self, workers: Iterable[Worker], step: int) -> None:
+        """Record that the results of `workers` for one task of `step` are equal."""
+        ended: set[FaultRecord] = set()
+        for worker in {worker.machine_id: worker for worker in workers}.values():
+            self._matched_steps.pop(worker.host, None)
+            self._matched_steps[worker.host] = step
+            if self.is_unverified(worker):
+                self._verifications[worker.machine_id] = True
+            if record := self._ledger.find_quarantine(worker.registration):
+                self._match_counts[record] += 1
+                if self._match_counts[record] == RETURN_MATCH_COUNT:
+                    logger.warning("host %s has returned from quarantine", worker.host.name)
+                    self._context.record_event("quarantine_ended", worker, host=worker.host.name)
+                    ended.add(record)
+            quarantines = self._ledger.records.quarantines
+            ended.update(q for q in quarantines if not q.keys and q.host == worker.host)
+        while len(self._matched_steps) > _MAX_HOST_COUNT:
+            del self._matched_steps[next(iter(self._matched_steps))]
+        self._ledger.set_records(self._ledger.records.remove_quarantines(ended))
+
+    def add_corrupt_transfer(self, subject: str, ends: Collection[Worker | None]) -> None:
+        """A `subject` has contradicted its checksum between `ends`, of which None is the peer.
+
+        Either end may be the cause. The value is discarded, so one such event has no effect.
+        """
+        self._context.record_event("checksum_mismatch", next(iter(ends)))
+        names = (f"worker {w.name} on host {w.host.name}" if w else "the peer" for w in ends)
+        description = f"a {subject} contradicts its checksum at {' or '.join(names)}"
+        logger.warning("step %d: %s, and is discarded", self._context.step_id.step, description)
+        workers = {worker.machine_id: worker for worker in ends if worker}
+        if None in ends:
+            earlier_id = self._peer_counterpart_id
+            self._peer_counterpart_id = next(iter(workers), None)
+            if not workers or earlier_id not in (None, *workers):
+                self._corrupt_machine_ids.discard(earlier_id or "")
+                self._peer_counterpart_id = None
+                self._on_peer_fault(description + ", after a transfer with another host" * bool(workers))
+                return
+        repeated = [w for w in workers.values() if w.machine_id in self._corrupt_machine_ids]
+        self._corrupt_machine_ids.symmetric_difference_update(workers)
+        if any(worker.machine_id == self._peer_counterpart_id for worker in repeated):
+            self._peer_counterpart_id = None
+        self.quarantine_hosts(repeated, f"had two corrupt transfers, the second of a {subject}")
+
+    def quarantine_hosts(self, workers: Collection[Worker], reason: str) -> None:
+        """Quarantine those hosts of `workers` that are still trusted."""
+        records = {worker.machine_id: self._create_record(worker, reason) for worker in workers}
+        added = {w.machine_id: w for w in workers if self._manager.is_trusted(w)}
+        for machine_id, worker in added.items():
+            self._context.record_event("quarantine", worker, host=worker.host.name, reason=reason)
+            keys = (k for i, other in records.items() if i != machine_id for k in other.keys)
+            self._add_quarantine(replace(records[machine_id], counterpart_keys=frozenset(keys)))
+        if added:
+            self._report_distrust(worker.host for worker in added.values())
+
+    def quarantine_peer_machine(self, host: Host, reason: str) -> None:
+        """`host` is the peer's. The record also covers workers that connect later."""
+        if all(record.host != host or not record.keys for record in self._ledger.records.quarantines):
+            self._context.record_event("quarantine", host=host.name, reason=reason)
+            self._add_quarantine(FaultRecord(host, reason, list_host_keys(host)))
+            self._report_distrust([host])
+
+    def exclude_host(self, worker: Worker, reason: str) -> None:
+        if self._ledger.find_exclusion(worker.registration):
+            return
+        logger.error("excluding host %s: its worker %s %s", worker.host.name, worker.name, reason)
+        self._context.record_event("exclusion", worker, host=worker.host.name, reason=reason)
+        records = self._ledger.records.add_exclusion(self._create_record(worker, reason))
+        ended = (q for q in records.quarantines if q.covers_worker(worker.registration))
+        self._ledger.set_records(records.remove_quarantines(ended))
+        self._report_distrust([worker.host])
+
+    def merge_records(self, copy: FaultRecords) -> None:
+        """Adopt the exclusions of the other labs' `copy`."""
+        earlier = self._ledger.records
+        self._ledger.set_records(merged := earlier.merge_copy(copy))
+        if names := merged.describe_new_exclusions(earlier):
+            logger.warning("hosts.json lacks the exclusion of %s, which other labs hold", names)
+            self._report_distrust(e.host for e in merged.exclusions if e not in earlier.exclusions)
+
+    def readmit_host(self, name: str | None) -> None:
+        self._ledger.set_records(self._ledger.records.readmit_host(name))
+
+    def _create_record(self, worker: Worker, reason: str) -> FaultRecord:
+        keys = choose_host_keys(worker, self._manager.ready)
+        return FaultRecord(worker.host, reason, keys, self._manager.list_sibling_names(worker.host))
+
+    def _add_quarantine(self, record: FaultRecord) -> None:
+        step = self._matched_steps.get(record.host)
+        logger.error(
+            "quarantining host %s: it %s; check %s with `burstmesh verify --recompute`",
+            record.host.name,
+            record.reason,
+            f"the steps after its last match in step {step}" if step else "all steps with its work",
+        )
+        del self._match_counts[record]
+        records = self._ledger.records
+        self._ledger.set_records(replace(records, quarantines=(*records.quarantines, record)))
+
+    def _report_distrust(self, hosts: Iterable[Host]) -> None:
+        manager, names = self._manager, ", ".join(dict.fromkeys(host.name for host in hosts))
+        self._verifications = {i: False for i, value in self._verifications.items() if not value}
+        for worker in list(manager.connected.values()):
+            if self._ledger.find_exclusion(worker.registration):
+                manager.remove_worker(worker)
+        if not manager.list_computing():
+            logger.error(
+                "the pool has no trusted host, so this lab only votes; "
+                "add a host, or run `burstmesh readmit` for a healthy one"
+            )
+        self._on_distrust(names)
