@@ -14,7 +14,7 @@ import msgspec
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
-from burstmesh.pool.fault_records import FaultRecordStorage, FaultRecords
+from burstmesh.pool.fault_records import FaultRecords, FaultRecordStorage
 from burstmesh.storage.reads import ReadError, RetryingReader
 
 FAULT_RECORDS_FILE_NAME = "hosts.json"
@@ -49,7 +49,9 @@ def open_fault_records(
     latest = _merge_copy(saved, directory, find_copy_directory())
     if latest != FaultRecords():
         write_copy(FAULT_RECORDS_FILE_NAME, partial(copy_records, latest))
-    return FaultRecordStorage(latest, save_records, is_saved=latest == saved and not saved.is_incomplete)
+    return FaultRecordStorage(
+        latest, save_records, is_saved=latest == saved and not saved.is_incomplete
+    )
 
 
 def readmit_host(

@@ -32,7 +32,6 @@ class PilotServer:
         self._uninformed_links: set[Link] = set()
         self._host_plan: HostPlan | None = None
 
-
     def announce_host_plan(self, plan: HostPlan) -> None:
         if plan != self._host_plan:
             self._host_plan = plan

@@ -185,7 +185,9 @@ class PeerBudget:
             )
             return ModelSizing(plan, memory, budget_bytes)
         # No local worker runs during a peer's start.
-        worker_bytes = self._worker_count * estimate_worker_bytes(run, engine, plan, self._member_count)
+        worker_bytes = self._worker_count * estimate_worker_bytes(
+            run, engine, plan, self._member_count
+        )
         peer_bytes = memory.get_min_running_bytes()
         running_bytes = self._peer_count * peer_bytes + worker_bytes
         start_bytes = max(min_bytes, self._peer_count * self._start_bytes)

@@ -41,13 +41,12 @@ class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):
     def total_bytes(self) -> int:
         return sum(msgspec.structs.astuple(self))
 
-
     @property
     def min_budget_bytes(self) -> int:
         return self.process_bytes + 2 * memory_budget.get_window_bytes(self.process_bytes)
 
     def get_min_running_bytes(self) -> int:
-        """Return the part of the smallest budget that a peer uses. A small model fills no window."""
+        """Return the used part of the smallest budget. A small model fills no window."""
         data_bytes = self.total_bytes - self.process_bytes
         is_small = data_bytes <= memory_budget.MIN_WINDOW_BYTES // 2
         return self.total_bytes if is_small else self.min_budget_bytes
@@ -125,7 +124,9 @@ def estimate_peer_memory(
     )
 
 
-def estimate_worker_bytes(run: RunConfig, engine: Engine, plan: MemoryPlan, member_count: int) -> int:
+def estimate_worker_bytes(
+    run: RunConfig, engine: Engine, plan: MemoryPlan, member_count: int
+) -> int:
     """Return the usual peak of a local worker, which maps the peer's weights."""
     sum_bytes = _estimate_own_sum_bytes(run, engine, member_count)
     return memory_budget.estimate_task_bytes(engine, plan) + min(plan.sum_bytes, sum_bytes)

@@ -33,7 +33,9 @@ def is_independent(worker: Worker, earlier: Worker) -> bool:
 
 
 def list_host_keys(host: Host) -> frozenset[HostKey]:
-    return frozenset([(host.name, host.boot_id), (host.name, "" if host.is_named else host.boot_id)])
+    return frozenset(
+        [(host.name, host.boot_id), (host.name, "" if host.is_named else host.boot_id)]
+    )
 
 
 def list_worker_keys(registration: Registration) -> frozenset[HostKey]:

@@ -22,15 +22,14 @@ from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import PoolContext
 from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
-from burstmesh.pool.quarantine import HostMonitor
-from burstmesh.pool.services import PoolServices
-from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS
 from burstmesh.pool.probes import Probes
+from burstmesh.pool.quarantine import HostMonitor
 from burstmesh.pool.reachability import Reachability
 from burstmesh.pool.reconciler import Reconciler
 from burstmesh.pool.scheduling.estimates import Estimator
+from burstmesh.pool.services import PoolServices
 from burstmesh.pool.status import PoolCapacity, PoolStatus, build_status, estimate_capacity
 from burstmesh.pool.step import PoolStep
 from burstmesh.pool.step_list import StepList
@@ -40,6 +39,7 @@ from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link, Runtime
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer import messages
@@ -96,7 +96,9 @@ class Pool:
         self._free_routes: list[tuple[Topology, RelayTrees]] = []
         """A step takes over those of the latest closed one, so that relays keep their stripes."""
         for _ in range(MAX_OPEN_STEPS):
-            topology = Topology(context, estimator, reachability, shared_memory.beacon, manager.is_trusted)
+            topology = Topology(
+                context, estimator, reachability, shared_memory.beacon, manager.is_trusted
+            )
             relays = RelayTrees(context, topology, self._publisher.sizes)
             self._free_routes.append((topology, relays))
         self._deliveries = DeliveryLog()
@@ -166,10 +168,15 @@ class Pool:
         if step := self.steps.find_step(step_id):
             step.cancel_shards(shards)
 
-    def repeat_shards(self, step_id: StepId, shards: ShardSet, tokens: NDArray[np.int32]) -> None:
-        """Compute a range of `shards` for `handle_pool_repetition`. It may overlap assignments."""
+    def repeat_shards(
+        self, step_id: StepId, shards: ShardSet, tokens: NDArray[np.int32], is_required: bool = True
+    ) -> None:
+        """Compute a range of `shards` for `handle_pool_repetition`. It may overlap assignments.
+
+        Unless `is_required`, it has the priority of a sample.
+        """
         if (step := self.steps.find_step(step_id)) and step.is_open:
-            step.repeat_shards(shards, tokens)
+            step.repeat_shards(shards, tokens, is_required)
 
     def handle_remote_repetition(
         self, step_id: StepId, shards: ShardSet, result: RepetitionResult
@@ -179,9 +186,11 @@ class Pool:
             step.auditor.handle_remote_result(shards, result)
             self._reconcile_now()
 
-    def quarantine_producers(self, step: int, shards: ShardSet, reason: str) -> None:
+    def quarantine_producers(
+        self, step: int, shards: ShardSet, is_repetition: bool, reason: str
+    ) -> None:
         """Quarantine the hosts whose sums or repetition of `shards` the pool has delivered."""
-        workers = self._deliveries.list_producers(step, range(*shards.get_bounds()))
+        workers = self._deliveries.list_producers(step, range(*shards.get_bounds()), is_repetition)
         self.hosts.quarantine_hosts(workers, reason)
 
     def quarantine_peer_machine(self, reason: str) -> None:
@@ -221,7 +230,6 @@ class Pool:
         """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
         self.hosts.readmit_host(name)
         self._reconcile_soon()
-
 
     def set_run(self, run: RunConfig) -> None:
         """Adopt other amendments. The caller has cancelled the work whose settings they change."""
@@ -361,9 +369,6 @@ class Pool:
         self.estimator.forget_costs()
         self._canary.replace_function(compute_canary)
         manager.launches.release_workers()
-
-
-
 
     def _handle_distrust(self, host_names: str) -> None:
         for step in self.steps:

@@ -102,7 +102,9 @@ class HostMonitor:
             if not workers or earlier_id not in (None, *workers):
                 self._corrupt_machine_ids.discard(earlier_id or "")
                 self._peer_counterpart_id = None
-                self._on_peer_fault(description + ", after a transfer with another host" * bool(workers))
+                self._on_peer_fault(
+                    description + ", after a transfer with another host" * bool(workers)
+                )
                 return
         repeated = [w for w in workers.values() if w.machine_id in self._corrupt_machine_ids]
         self._corrupt_machine_ids.symmetric_difference_update(workers)
@@ -123,7 +125,9 @@ class HostMonitor:
 
     def quarantine_peer_machine(self, host: Host, reason: str) -> None:
         """`host` is the peer's. The record also covers workers that connect later."""
-        if all(record.host != host or not record.keys for record in self._ledger.records.quarantines):
+        if all(
+            record.host != host or not record.keys for record in self._ledger.records.quarantines
+        ):
             self._context.record_event("quarantine", host=host.name, reason=reason)
             self._add_quarantine(FaultRecord(host, reason, list_host_keys(host)))
             self._report_distrust([host])

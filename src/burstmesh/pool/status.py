@@ -8,8 +8,8 @@ import msgspec
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.reconciler import Reconciler
-from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.services import PoolServices
+from burstmesh.pool.sources import Node, Task
 from burstmesh.pool.step import PoolStep
 from burstmesh.pool.step_list import StepList
 from burstmesh.pool.weights.relays import RelayTrees
@@ -70,8 +70,6 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
 
 
-
-
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
     manager, step = pool.manager, steps.get_working()
     counters = pool.context.counters.copy()
@@ -109,7 +107,10 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
     error = manager.launches.last_error
     cause = f"; launching backs off after: {error}" if error else ""
     if not manager.list_computing():
-        for state, hosts in (("excluded", records.exclusions), ("quarantined", records.quarantines)):
+        for state, hosts in (
+            ("excluded", records.exclusions),
+            ("quarantined", records.quarantines),
+        ):
             if names := ", ".join(dict.fromkeys(record.host.name for record in hosts)):
                 cause += f"; {state} hosts: {names}"
         return f"workers: none is ready, {len(manager.launches.pending)} launching{cause}"

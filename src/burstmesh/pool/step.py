@@ -12,25 +12,20 @@ from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.pool.audits.repetitions import RepetitionRunner
 from burstmesh.pool.audits.requests import RepetitionRequests
 from burstmesh.pool.context import StepContext, Worker
-from burstmesh.pool.services import PoolServices
-from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.pool.desired_state import RoleBuilder, StepRoles
 from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.integrity import IntegrityMonitor
-from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.reduction.collector import Collector
 from burstmesh.pool.reduction.groups import ReductionGroups
 from burstmesh.pool.scheduling.checkpoints import assign_holders
 from burstmesh.pool.scheduling.dispatcher import Dispatcher
-from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.services import PoolServices
 from burstmesh.pool.sources import Assignment, Node, Task
 from burstmesh.pool.topology import Topology
-from burstmesh.pool.usage import UsageMeter
-from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.pool.weights.relays import RelayTrees
-from burstmesh.pool.workers import WorkerManager
 from burstmesh.runtime import Buffer, Link
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.shards import ChunkSet, ShardSet, iterate_bits
 from burstmesh.transfer import messages
 from burstmesh.transfer.checkpoint_store import CheckpointStore
@@ -70,9 +65,16 @@ class PoolStep:
             pool.manager, pool.estimator, scheduler, pool.usage, pool.rotation
         )
         self.auditor = Auditor(pool, scheduler, runner, self._handle_divergence)
-        self.requests = RepetitionRequests(context, runner, pool.deliveries, self._deliver_repetition)
+        self.requests = RepetitionRequests(
+            context, runner, pool.deliveries, self._deliver_repetition
+        )
         self._integrity = integrity = IntegrityMonitor(
-            pool.manager, scheduler, self.groups, weight_verifier, pool.hosts, self._restart_assignment
+            pool.manager,
+            scheduler,
+            self.groups,
+            weight_verifier,
+            pool.hosts,
+            self._restart_assignment,
         )
         self.collector = Collector(
             self.context,
@@ -108,8 +110,8 @@ class PoolStep:
         self._add_assignment(indices, tokens, ChunkSet.from_indices(gradient_indices).mask)
         self.shard_count += len(indices)
 
-    def repeat_shards(self, shards: ShardSet, tokens: NDArray[np.int32]) -> None:
-        self.requests.add_request(self.step_id.step, _get_range(shards), tokens)
+    def repeat_shards(self, shards: ShardSet, tokens: NDArray[np.int32], is_required: bool) -> None:
+        self.requests.add_request(self.step_id.step, _get_range(shards), tokens, is_required)
         self._pool.on_assignment_change()
         self._pool.reconcile_now()
 
@@ -167,7 +169,6 @@ class PoolStep:
         self.collector.reducer.handle_close(link)
         self._checkpoints.handle_close(link)
 
-
     def list_servers(self) -> set[Worker]:
         """Return the workers that hold weights or sums for others."""
         servers = {node.role.worker for node in self.groups.list_nodes() if node.role}
@@ -214,7 +215,9 @@ class PoolStep:
         self._start_repetitions()
         if rotation.is_urgent and rotation.is_due and scheduler.list_queued():
             next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
-            scheduler.reserved_worker = self._runner.choose_worker(scheduler.list_idle(), next_workers)
+            scheduler.reserved_worker = self._runner.choose_worker(
+                scheduler.list_idle(), next_workers
+            )
         self.dispatcher.dispatch_tasks(servers)
         reserved_worker, scheduler.reserved_worker = scheduler.reserved_worker, None
         self.auditor.add_audits()
@@ -254,11 +257,12 @@ class PoolStep:
         self._runner.update_candidates()
         idle = list(dict.fromkeys([*scheduler.list_idle(), *scheduler.list_releasable()]))
         idle = list(filter(self._pool.manager.is_trusted, idle))
-        self.requests.start_repetitions(idle)
+        self.requests.start_repetitions(idle, is_awaited=True)
         self.auditor.start_repetitions(idle, is_awaited=True)
         has_retry = any(task.lost_workers for task in scheduler.list_queued())
         idle = [w for w in idle if not (has_retry or scheduler.holds_open_sums(w))]
         self.auditor.start_repetitions(idle, is_awaited=False)
+        self.requests.start_repetitions(idle, is_awaited=False)
 
     def _add_assignment(
         self, indices: range, tokens: NDArray[np.int32], gradient_indices: int
@@ -325,7 +329,10 @@ class PoolStep:
             self._pool.reconcile_now()
 
     def _get_deliverable(self, assignment: Assignment) -> int:
-        ledger, complete = self._pool.manager.ledger, assignment.undelivered & ~assignment.incomplete
+        ledger, complete = (
+            self._pool.manager.ledger,
+            assignment.undelivered & ~assignment.incomplete,
+        )
         is_open = assignment in self.scheduler.assignments and not assignment.is_rejected
         is_paused = self._pool.canary.failed_workers or not ledger.is_saved or ledger.is_outdated()
         if is_paused or not (is_open and complete) or self.auditor.list_unconfirmed(assignment):

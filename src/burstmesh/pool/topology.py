@@ -212,7 +212,9 @@ class Topology:
 
     def is_listening(self, worker: Worker) -> bool:
         """Return whether `worker` can have a role for other hosts."""
-        has_address = worker.registration.address is not None and worker not in self._untrusted_workers
+        has_address = (
+            worker.registration.address is not None and worker not in self._untrusted_workers
+        )
         return has_address and self.reachability.is_accepting(worker.memory_domain)
 
     def is_isolated(self, worker: Worker) -> bool:

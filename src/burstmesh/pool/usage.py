@@ -125,8 +125,12 @@ class UsageMeter:
         if shares:
             self._shard_count += len(new_shards)
             context, running = self._context, set(scheduler.running.values())
-            audits = [a for a in scheduler.attempts.values() if a.task.is_audit and a.task.is_awaited]
-            delay = find_last_delay(attempts + audits, running, self._manager.ready, context.get_time())
+            audits = [
+                a for a in scheduler.attempts.values() if a.task.is_audit and a.task.is_awaited
+            ]
+            delay = find_last_delay(
+                attempts + audits, running, self._manager.ready, context.get_time()
+            )
             self._end = (context.runtime.get_time(), PoolEnd(assignment.step, 0.0, *delay))
 
     def _add_delivery(self, step: int, indices: range) -> set[int]:

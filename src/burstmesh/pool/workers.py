@@ -92,7 +92,9 @@ class WorkerManager:
     def list_computing(self) -> list[Worker]:
         """Return the workers that may compute tasks."""
         workers = [worker for worker in self.ready if not worker.registration.is_aggregator]
-        return list(filter(self.is_trusted, workers)) if self.ledger.records.quarantines else workers
+        return (
+            list(filter(self.is_trusted, workers)) if self.ledger.records.quarantines else workers
+        )
 
     def list_quarantined(self) -> list[Worker]:
         return [w for w in self.ready if not (w.registration.is_aggregator or self.is_trusted(w))]
@@ -205,12 +207,6 @@ class WorkerManager:
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
-
-
-
-
-
-
     def close(self) -> None:
         self.launches.close()
         self._remove_workers()
@@ -218,7 +214,6 @@ class WorkerManager:
     def _remove_workers(self) -> None:
         for worker in list(self.connected.values()):
             self.remove_worker(worker)
-
 
     def _count_registration(self, worker: Worker) -> int:
         """Return the number of earlier computing workers of the CPU set of `worker`."""
@@ -248,8 +243,8 @@ class WorkerManager:
             return "its worker id is in use"
         if exclusion := self.ledger.find_exclusion(registration):
             return (
-                f"host {registration.host.name} is excluded: one of its workers {exclusion.reason}; "
-                "after a repair, run `burstmesh readmit` on the peer"
+                f"host {registration.host.name} is excluded: one of its workers "
+                f"{exclusion.reason}; after a repair, run `burstmesh readmit` on the peer"
             )
         if self._context.plan_error:
             return self._context.plan_error

@@ -347,10 +347,6 @@ class SumMismatch(Message, frozen=True):
     role_ids: tuple[int, ...]
 
 
-
-
-
-
 class BoundaryMismatch(Message, frozen=True):
     """A boundary that attempt `role_id` has saved or loaded contradicts its digest on receipt."""
 

@@ -190,7 +190,6 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
-
     def _verify_weights(self, source: OutboxSource, mask: int) -> None:
         sums = {index: source.sums[index] for index in iterate_bits(mask)}
 

@@ -1,8 +1,7 @@
 """A partial sum in the pool, with a summary of each attempt's term in it."""
 
-import math
 import struct
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -23,8 +22,8 @@ TERM_DTYPE = np.dtype(
         ("attempt_id", "<u8"),
         ("checksum", "<u8"),
         ("norm", "<f4"),
-        ("log_sum", "<f4"),
-        ("shard_count", "<u4"),
+        ("log_sum", "<f8"),
+        ("weight", "<u4"),
     ]
 )
 """The last three fields are the attempt's part of a `NormSummary`."""
@@ -50,9 +49,9 @@ class SummarizedPartial(NamedTuple):
 
 
 def encode_term(
-    attempt_id: int, checksum: int, norm: float, shard_norms: Collection[float] = ()
+    attempt_id: int, checksum: int, norm: float, log_sum: float = 0.0, weight: int = 0
 ) -> bytes:
-    fields = (attempt_id, checksum, norm, sum(map(math.log, shard_norms)), len(shard_norms))
+    fields = (attempt_id, checksum, norm, log_sum, weight)
     return np.array([fields], TERM_DTYPE).tobytes()
 
 

@@ -5,17 +5,22 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
+import numpy as np
+
 from burstmesh.config.run import ShardSettings
 from burstmesh.data.shard_rows import ShardRow
-from burstmesh.model.layout import LOSS_INDEX, GradientChunk
+from burstmesh.model.layout import GradientChunk
 from burstmesh.runtime import Buffer
 from burstmesh.training.codec import summarize_packed, unpack
-from burstmesh.training.norm_summary import scale_norm
+from burstmesh.training.norm_summary import get_shard_weight, scale_norm
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import Priority, SumBudget
 from burstmesh.transfer.messages import AttemptState, BoundaryKey, BoundaryKind, CanarySpec
 from burstmesh.transfer.sums import encode_term
 from burstmesh.worker.meter import BusyMeter, BusyTime
+
+_ESTIMATE_FACTOR = 4
+"""The estimate of a packed sum's norm is at most this many times too large."""
 
 
 class CorruptWeightsError(Exception):
@@ -67,7 +72,6 @@ class SumEmitter:
         """`rows` are those of the job's shards."""
         self._job = job
         self._rows = dict(zip(job.shards, rows, strict=True))
-        self._longest_row = max(rows, key=lambda row: row.target_count)
         self._free_regions: list[memoryview] = []
         self._emitted_count = 0
         self._shard_norms: dict[int, dict[int, float]] = {}
@@ -79,26 +83,30 @@ class SumEmitter:
 
     def add_shard_norm(self, gradient_index: int, shard: int, norm: float) -> None:
         """A term summarizes its shards' norms, which the norm of the sum hides."""
-        if scaled := scale_norm(norm, self._rows[shard], gradient_index == LOSS_INDEX):
-            self._shard_norms.setdefault(gradient_index, {})[shard] = scaled
+        self._shard_norms.setdefault(gradient_index, {})[shard] = norm
 
     def build_term(self, chunk: GradientChunk, packed: Buffer, exponents: bytes) -> bytes:
+        """A single shard without `add_shard_norm` gets the estimated norm of `packed`."""
         checksum, square_sum = summarize_packed(packed, chunk.size, exponents)
+        rows, unit = self._rows, 2.0**-self._job.settings.quantum_shift if chunk.chunk else 1.0
         if chunk.chunk:
-            sum_norm = math.ldexp(math.sqrt(square_sum), -self._job.settings.quantum_shift)
+            sum_norm = unit * math.sqrt(square_sum)
         else:  # The estimate of a single block is only a power of two.
             sum_norm = math.hypot(*unpack(packed, chunk.size).tolist())
-        sum_norm = scale_norm(sum_norm, self._longest_row, not chunk.chunk)
-        shard_norms = list(self._shard_norms.pop(chunk.index, {}).values())
-        shard_count = len(shard_norms) or len(self._rows)
-        largest_norm, mean_norm = max(shard_norms, default=0.0), sum_norm / shard_count
-        # A sum that no addition of the shards explains is mostly rounding noise, or is wrong.
-        if mean_norm > largest_norm:
-            shard_norms = [mean_norm] * shard_count
-        # A wrong rounding or addition shows only in the sum, so it counts as one of uncorrelated
-        # gradients. Equal ones then seem at most 8 times larger, since a task has up to 64 shards.
-        norm = max(largest_norm, sum_norm / math.sqrt(shard_count) if chunk.chunk else mean_norm)
-        return encode_term(self._job.role_id, checksum, norm, shard_norms)
+        norms = self._shard_norms.pop(chunk.index, None) or {next(iter(rows)): sum_norm}
+        scaled = {shard: scale_norm(norm, rows[shard]) for shard, norm in norms.items() if norm}
+        largest_norm = max(scaled.values(), default=0.0)
+        # A wrong rounding or addition shows only in a sum that its shards cannot explain.
+        if (excess := sum_norm / _ESTIMATE_FACTOR - sum(norms.values())) > 0:
+            quanta = np.exp2(np.frombuffer(exponents or b"\0", np.int8), dtype=np.float64)
+            if excess > len(rows) * unit * math.hypot(*quanta.tolist()):
+                longest_row = max(rows.values(), key=get_shard_weight)
+                largest_norm = max(largest_norm, scale_norm(sum_norm, longest_row))
+        weights = {shard: get_shard_weight(rows[shard]) for shard in scaled}
+        log_sum = sum(weight * math.log(scaled[shard]) for shard, weight in weights.items())
+        return encode_term(
+            self._job.role_id, checksum, largest_norm, log_sum, sum(weights.values())
+        )
 
     def try_store(self, gradient_index: int, packed: Buffer, term: bytes) -> StoredSum | None:
         """Return None if the job has to wait until it is notified."""

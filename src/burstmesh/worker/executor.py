@@ -86,7 +86,7 @@ class Executor:
         `WeightVerifier` does not expect, and before any sum or boundary that depends on it.
 
         `add_shard_norm` receives a gradient index, a shard and its norm there, before the sum: for
-        the loss, and for the gradient if the sum has several shards.
+        the loss, and for the gradient unless the native engine computes one shard without a mask.
         """
         if gradient_indices:
             shard_settings = shard_settings or self.run.get_shard_settings(step)
@@ -146,6 +146,11 @@ class _Task:
         self._buffers: dict[int, Buffer] = {}
         self._verify_weights = verify_weights
         self._add_shard_norm = add_shard_norm
+        is_plain = (
+            settings.model.engine == "native" and tokens.size == settings.model.context_length + 1
+        )
+        self._needs_gradient_norms = not is_plain
+        """The estimate from a plain shard's packed sum suffices, and saves a pass over it."""
         self._keeps_weights = executor.plan.keeps_weights
         self._verifies_forward = not self._keeps_weights
         """`WeightVerifier` covers resident weights in one forward pass, and then in each stage's
@@ -292,7 +297,7 @@ class _Task:
             gradient_index = self._layout.get_gradient_index(index, chunk.index)
             if gradient_index in sums:
                 gradient = compute_gradient()
-                if self._add_shard_norm and len(self._shards) > 1:
+                if self._add_shard_norm and self._needs_gradient_norms:
                     self._add_shard_norm(gradient_index, shard, _compute_norm(gradient))
                 sums[gradient_index] = quantize_gradient(
                     self._run,

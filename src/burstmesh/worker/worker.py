@@ -105,9 +105,7 @@ class WorkerStateMachine:
             unmaps_chunks=plan.only_verifies_weights,
         )
         staging = SumStaging(resources.shared_memory, plan.staging_bytes)
-        self.outbox = Outbox(
-            runtime, self._connections, staging, self._verifier
-        )
+        self.outbox = Outbox(runtime, self._connections, staging, self._verifier)
         self._reducer = Reducer(runtime, self._chunks, self._budget, self, resources.shared_memory)
         self._checkpoints = CheckpointStore(
             runtime,

@@ -134,7 +134,7 @@ def print_plan(
     model_steps = {phase.settings.model: phase.steps.start for phase in phases}
     plans = {m: plan_step_memory(amended_run, s, memory_bytes) for m, s in model_steps.items()}
     memory_plan = plans[run.model]
-    peer_use = estimate_peer_memory(amended_run, engine, memory_plan, peer_count)
+    peer_use = estimate_peer_memory(amended_run, engine, peer_count)
     min_budget_bytes = max(peer_use.min_budget_bytes, estimate_first_start_bytes(run, engine))
     if (budget_bytes := parse_size_option("--peer-memory", peer_memory)) is None:
         budget_bytes = max(get_memory_limit_bytes(), min_budget_bytes)

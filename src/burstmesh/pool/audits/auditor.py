@@ -253,7 +253,9 @@ class Auditor:
                 if (worker.machine_id, attempt.task.indices) not in taken
                 and self._can_test_worker(attempt.lineage, worker)
             )
-            has_core = len(estimator.get_remaining_works(worker.cpu_set)) < worker.cpu_set.core_count
+            has_core = (
+                len(estimator.get_remaining_works(worker.cpu_set)) < worker.cpu_set.core_count
+            )
             if has_core and (attempt := next(usable, None)):
                 taken.add((worker.machine_id, attempt.task.indices))
                 self._runner.start_repetition(self._add_audit(attempt, "quarantine"), worker, False)
@@ -277,7 +279,9 @@ class Auditor:
             if context.model.engine == "native" and (audit.first_mismatch or not has_other_host):
                 task_s = (estimator.median_shard_s or 0) * len(audit.indices)
                 task_s = max(task_s, estimator.median_task_duration_s)
-                audit.remote_deadline = now + _REMOTE_TIMEOUT_TASK_COUNT * task_s + estimator.timeout_s
+                audit.remote_deadline = (
+                    now + _REMOTE_TIMEOUT_TASK_COUNT * task_s + estimator.timeout_s
+                )
                 if self._pool.listener.request_repetition(self._step.step_id, audit.shards):
                     audit.repetitions.append(Repetition(None))
         pending = [r for r in audit.repetitions if not (r.attempt or r.is_complete)]
@@ -372,7 +376,7 @@ class Auditor:
         if needs_second:
             self._runner.stop_repetitions(audit, audit.repetitions)
             audit.first_mismatch, audit.remote_deadline = repetition, None
-            audit.machine_id = worker and worker.machine_id
+            audit.machine_id = worker.machine_id if worker else None
             return
         self._remove_audit(audit)
         reason = f"computed a result of step {step} that differs from another"
@@ -384,7 +388,9 @@ class Auditor:
             failed = producers if audit.failure or not worker else [worker]
             self._hosts.quarantine_hosts(failed, reason)
         else:
-            self._hosts.quarantine_hosts([*producers, *filter(None, [worker])], f"{reason} worker's")
+            self._hosts.quarantine_hosts(
+                [*producers, *filter(None, [worker])], f"{reason} worker's"
+            )
 
     def _conclude_second_repetition(self, audit: Audit, first: Repetition) -> None:
         """A mismatch counts only if it is reproducible. Another lab's counts if none refutes it."""

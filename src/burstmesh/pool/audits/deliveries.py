@@ -20,17 +20,22 @@ class DeliveryLog:
 
     def add_attempt(self, attempt: Attempt) -> None:
         task = attempt.task
-        self._entries[attempt.step].update((task.is_audit, task.indices, w) for w in attempt.lineage)
+        self._entries[attempt.step].update(
+            (task.is_audit, task.indices, w) for w in attempt.lineage
+        )
 
-    def list_producers(self, step: int, indices: range) -> list[Worker]:
-        """Return the workers of the sums over `indices`, or else those of their repetitions."""
-        entries = [
-            (is_repetition, worker)
-            for is_repetition, other, worker in self._entries[step]
-            if other.start < indices.stop and indices.start < other.stop
-        ]
-        workers = [w for is_repetition, w in entries if not is_repetition] or [w for _, w in entries]
-        return sorted(set(workers), key=lambda worker: worker.ready_at)
+    def list_producers(
+        self, step: int, indices: range, is_repetition: bool = False
+    ) -> list[Worker]:
+        """Return the workers of the sums over `indices`, or those of their repetitions."""
+        workers = {
+            worker
+            for is_audit, other, worker in self._entries[step]
+            if is_audit == is_repetition
+            and other.start < indices.stop
+            and indices.start < other.stop
+        }
+        return sorted(workers, key=lambda worker: worker.ready_at)
 
     def take_untrusted_steps(self, is_trusted: Callable[[Worker], bool]) -> list[int]:
         """Return and forget the steps with a sum of a worker that is no longer trusted."""

@@ -120,7 +120,9 @@ class RepetitionRunner:
         for worker in self._manager.list_recently_lost():
             machines.setdefault(worker.machine_id, [worker])
         self._candidates = [worker for workers in machines.values() for worker in workers[:2]]
-        if self._scheduler.step.memory_domains is not None:  # Some hosts await the older step's end.
+        if (
+            self._scheduler.step.memory_domains is not None
+        ):  # Some hosts await the older step's end.
             self._progress_at = self._context.get_time()
 
     def find_distance(self, job: RepetitionJob, producer: Worker) -> Distance | None:
@@ -144,7 +146,9 @@ class RepetitionRunner:
                 if is_distrusted or not (repetition.is_complete or attempt.task.role):
                     self.stop_repetitions(job, [repetition])
 
-    def start_next_repetition(self, job: RepetitionJob, idle: list[Worker], is_awaited: bool) -> None:
+    def start_next_repetition(
+        self, job: RepetitionJob, idle: list[Worker], is_awaited: bool
+    ) -> None:
         """Start one on a worker of `idle` if `job` needs it, and remove that worker from `idle`."""
         shard_s = self._estimator.median_shard_s or math.inf
         timeout_s = RESTART_TIMEOUT_S + _TIMEOUT_TASK_COUNT * shard_s * len(job.indices)
@@ -205,8 +209,9 @@ class RepetitionRunner:
         self._running[task].is_finite = False
         self._finish_repetition(self._running[task])
 
-
-    def choose_worker(self, workers: Iterable[Worker], producers: Collection[Worker]) -> Worker | None:
+    def choose_worker(
+        self, workers: Iterable[Worker], producers: Collection[Worker]
+    ) -> Worker | None:
         """Return the one of `workers` that is farthest from `producers`, and delays the least."""
         estimator = self._estimator
         max_shard_s = _SLOW_FACTOR * (estimator.median_shard_s or math.inf)

@@ -26,12 +26,15 @@ class RepetitionRequests:
     ) -> None:
         self.pending: dict[range, list[RepetitionJob]] = {}
         """Each range is divided into tasks that fit this pool's memory plan."""
+        self._required: set[range] = set()
         self._context = context
         self._runner = runner
         self._deliveries = deliveries
         self._on_result = on_result
 
-    def add_request(self, step: int, indices: range, tokens: NDArray[np.int32]) -> None:
+    def add_request(
+        self, step: int, indices: range, tokens: NDArray[np.int32], is_required: bool
+    ) -> None:
         context, all_chunks = self._context, (1 << len(self._context.chunks)) - 1
         assignment = Assignment(context.create_id(), indices, tokens, all_chunks, step)
         size = get_task_limits(context, step).largest
@@ -45,11 +48,14 @@ class RepetitionRequests:
             for offset in range(0, len(indices), size)
         ]
         self.pending.setdefault(indices, jobs)
+        if is_required:
+            self._required.add(indices)
 
-    def start_repetitions(self, idle: list[Worker]) -> None:
-        for job in [job for jobs in self.pending.values() for job in jobs]:
+    def start_repetitions(self, idle: list[Worker], is_awaited: bool) -> None:
+        due = (jobs for key, jobs in self.pending.items() if (key in self._required) == is_awaited)
+        for job in [job for jobs in due for job in jobs]:
             if not any(repetition.is_complete for repetition in job.repetitions):
-                self._runner.start_next_repetition(job, idle, is_awaited=True)
+                self._runner.start_next_repetition(job, idle, is_awaited)
 
     def deliver_results(self) -> None:
         for indices, jobs in list(self.pending.items()):

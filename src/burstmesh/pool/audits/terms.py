@@ -49,8 +49,8 @@ class AssignmentTerms:
             for i in norms.argsort()[::-1][:LARGEST_TERM_COUNT].tolist()
             if norms[i]
         )
-        log_sum = float(terms["log_sum"].sum(dtype=np.float64))
-        return NormSummary(int(terms["shard_count"].sum()), log_sum, tuple(largest))
+        log_sum = float(terms["log_sum"].sum())
+        return NormSummary(int(terms["weight"].sum()), log_sum, tuple(largest))
 
     def add_checksums(self, gradient_indices: list[int], indices: range) -> list[int]:
         """Return the checksum of each chunk's sum over `indices`, which are those of some task.

@@ -175,8 +175,6 @@ class Dispatcher:
         delays = self._manager.launches.estimate_delays()
         return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
 
-
-
     def _start_on_worker(self, task: Task, worker: Worker, ranking: CpuSetRanking) -> None:
         if (state := ranking.find_state(worker.cpu_set)) and worker in state.idle:
             state.take_worker(self._scheduler.estimate_work(task), worker)

@@ -64,7 +64,6 @@ class CpuSetRanking:
         """Yield the sets with an idle worker, best first."""
         return (entry.state for entry in (self._underused if needs_free_cores else self._spares))
 
-
     def list_best(self, memory_domains: Iterable[str]) -> list[CpuSetState]:
         """Return the best sets and those of `memory_domains`, in their original order."""
         entries = {*self._spares[:_CANDIDATE_COUNT], *self._busy[:_CANDIDATE_COUNT]}

@@ -132,7 +132,6 @@ class WeightPublisher:
                 job = partial(_copy_buffer, output, buffer)
                 self._runtime.submit(_get_queue_name(index), job, partial(add_chunk, index))
 
-
     def _publish_chunk(self, slot: _Slot, index: int, buffer: Buffer, needs_delta: bool) -> None:
         generation = slot.store.generation
         buffers = dict(s.submitted[index] for s in self._slots if index in s.submitted)

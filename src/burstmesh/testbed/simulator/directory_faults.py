@@ -86,7 +86,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
         self._damage_disk("ledger_damage", damage_ledger)
 
     def inject_evidence_damage(self) -> None:
-        """An unreadable hosts.json makes every host suspect, until `readmit --unlisted`."""
+        """An unreadable hosts.json makes every host unverified, until `readmit --unlisted`."""
 
         def damage_evidence(peer: SimulatedPeer) -> None:
             self._stop_peer("evidence_damage", peer, loses_power=False)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from burstmesh.config.amendments import get_settings_id
 from burstmesh.config.run import Amendments, Precision, RunConfig
+from burstmesh.data.shard_rows import ShardRow
 from burstmesh.model.layout import BLOCK_SIZE, GradientChunk, Layout, TensorSpec
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.runtime import Process
@@ -232,7 +233,7 @@ class FakeCompute:
             return pass_count * model.get_pass_seconds(layout, index)
 
         total_s = sum(get_seconds(*visit) for visit in visits)
-        emitter = SumEmitter(job, self._setup.run.model.engine == "native")
+        emitter = SumEmitter(job, list(map(ShardRow, rows)))
         if len(job.shards) == 1:
             emitter.add_free_region(memoryview(bytearray(self._setup.plan.accumulation_bytes)))
         saved_at_s = 0.0
@@ -295,7 +296,8 @@ class FakeCompute:
                 norm = math.ldexp(math.sqrt(square_sum), -job.settings.quantum_shift)
             else:
                 norm = math.hypot(*values.tolist())
-            emitter.add_shard_norm(gradient_index, min(gradients), norm / math.sqrt(len(gradients)))
+            for shard in gradients:
+                emitter.add_shard_norm(gradient_index, shard, norm / math.sqrt(len(gradients)))
         term = emitter.build_term(chunk, packed, b"")
         while (stored := emitter.try_store(gradient_index, packed, term)) is None:
             yield "blocked"

@@ -6,6 +6,7 @@ from typing import Any, Literal, TypeAlias
 
 from burstmesh.errors import ProtocolError
 from burstmesh.pool.context import Worker
+from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Link
 from burstmesh.testbed.simulator.machine import Machine
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
@@ -16,6 +17,16 @@ from burstmesh.transfer.messages import Boundary, DesiredState, StagedSums, Sum,
 HostFaultKind: TypeAlias = Literal[
     "received_sum", "retained_sum", "received_boundary", "stored_boundary", "resident_weights"
 ]
+
+
+def readmit_all_hosts(pool: Pool) -> bool:
+    """Act as an operator whose lab has no trusted host left. Return whether that was the case."""
+    records = pool.manager.ledger.records
+    if pool.manager.list_computing() or not pool.manager.list_quarantined():
+        return False
+    for name in sorted({record.host.name for record in records.quarantines}):
+        pool.readmit_host(name)
+    return True
 
 
 class HostFaultInjector:
@@ -38,23 +49,21 @@ class HostFaultInjector:
         self._probability = probability
         self._remaining_count = max_count
         self._machines: dict[str, Machine] = {}
-        launcher, manager = simulation.launcher, simulation.pool.manager
-        on_start, exclude_host = launcher.on_start, manager.exclude_host
+        launcher, hosts = simulation.launcher, simulation.pool.hosts
+        on_start, exclude_host = launcher.on_start, hosts.exclude_host
 
         def start_worker(worker: SimulatedWorker) -> None:
             self._intercept_messages(worker)
             on_start(worker)
 
-        def check_exclusion(
-            faulty_worker: Worker, reason: str, is_always_detected: bool = False
-        ) -> None:
-            machine = self._machines[faulty_worker.name]
+        def check_exclusion(worker: Worker, reason: str) -> None:
+            machine = self._machines[worker.name]
             if machine is not self.faulty_machine:
                 raise ViolationError("exclusion", f"the healthy {machine.name} {reason}")
-            exclude_host(faulty_worker, reason, is_always_detected)
+            exclude_host(worker, reason)
 
         launcher.on_start = start_worker
-        manager.exclude_host = check_exclusion  # type: ignore[method-assign]
+        hosts.exclude_host = check_exclusion  # type: ignore[method-assign]
         for worker in launcher.workers.values():
             self._intercept_messages(worker)
 

@@ -1,4 +1,4 @@
-"""A machine that miscomputes in a simulated pool, and the check that no doubted sum leaves it."""
+"""A machine that miscomputes in a simulated pool, and the bound on its wrong steps."""
 
 import math
 from typing import Literal, TypeAlias
@@ -14,15 +14,14 @@ from burstmesh.training.fixed_point import GradientRangeError
 MiscomputationKind: TypeAlias = Literal["wrong_stage", "wrong_sums", "outliers", "range_errors"]
 """A wrong stage also changes the boundary values. Range errors come with a wrong stage."""
 
-_EVIDENCE_EVENTS = ("audit_mismatch", "canary_mismatch", "range_error", "faulty_worker")
 _CANARY_INTERVAL_SHARDS = 2
 
 
 class MiscomputingHost:
     """Every present and future worker of `machine` computes the same wrong results.
 
-    A wrong sum may be delivered only while the pool has had no evidence against any host, and
-    within the bound of its canaries, or of its samples if the fault `needs_real_data`.
+    A wrong sum may be delivered only while the pool trusts that machine, and within the bound of
+    its canaries, or of its samples if the fault `needs_real_data`.
     """
 
     def __init__(
@@ -49,6 +48,12 @@ class MiscomputingHost:
         launcher.on_message, launcher.on_load = handle_message, self._update_worker
         simulation.allows_wrong_sum = self._allows_wrong_sum
 
+    @property
+    def _is_distrusted(self) -> bool:
+        records = self._simulation.pool.manager.ledger.records
+        recorded = (*records.quarantines, *records.exclusions)
+        return any(record.host == self._machine.host for record in recorded)
+
     def handle_reboot(self, machine: Machine) -> None:
         """A new boot id starts a new turn of audits."""
         if machine is self._machine:
@@ -73,7 +78,7 @@ class MiscomputingHost:
     def _allows_wrong_sum(self, step: int) -> bool:
         simulation = self._simulation
         fraction = simulation.pool.context.config.audit_fraction
-        if fraction == 1 or any(simulation.counters[name] for name in _EVIDENCE_EVENTS):
+        if fraction == 1 or self._is_distrusted:
             return False
         self._first_wrong_step = self._first_wrong_step or step
         if not fraction:

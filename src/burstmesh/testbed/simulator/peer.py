@@ -27,7 +27,7 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.pool.fault_records import FaultRecordStorage, FaultRecords
+from burstmesh.pool.fault_records import FaultRecords, FaultRecordStorage
 from burstmesh.runtime import Identity, Link, LinkHandler
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
@@ -334,13 +334,13 @@ class SimulatedPeer:
             except WriteError:
                 self.process.call_later(1.0, self._copy_latest_members)
 
-    def _queue_records(self, evidence: FaultRecords, on_saved: Callable[[], None]) -> None:
+    def _queue_records(self, records: FaultRecords, on_saved: Callable[[], None]) -> None:
         assert self.node
-        self.node.disk.submit(partial(self._save_records, evidence), on_saved)
+        self.node.disk.submit(partial(self._save_records, records), on_saved)
 
-    def _save_records(self, evidence: FaultRecords) -> None:
+    def _save_records(self, records: FaultRecords) -> None:
         self._start_write("hosts.json")
-        self.fault_records = evidence
+        self.fault_records = records
 
     def _start_write(self, name: str) -> None:
         self._reach_fault_point("disk")

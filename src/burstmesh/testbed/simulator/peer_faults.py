@@ -309,13 +309,11 @@ class PeerFaultInjector(FaultInjector):
         peer.members_file = backup.file
 
     def _replace_evidence(self, peer: SimulatedPeer, evidence: FaultRecords) -> None:
-        """Incomplete `evidence` makes every host suspect, until `readmit --unlisted`."""
+        """Incomplete `evidence` makes every host unverified, until `readmit --unlisted`."""
 
         def readmit_hosts() -> None:
             peer.stop()
-            peer.fault_records = replace(
-                peer.fault_records, is_incomplete=False, confirmed_domains=()
-            )
+            peer.fault_records = replace(peer.fault_records, is_incomplete=False)
             peer.start()
 
         if evidence != peer.fault_records:

@@ -19,7 +19,7 @@ from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, Precision
 from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind
+from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind, readmit_all_hosts
 from burstmesh.testbed.simulator.host_reboots import schedule_reboots
 from burstmesh.testbed.simulator.link_faults import LinkFault, LinkFaultKind
 from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost
@@ -161,6 +161,7 @@ class PoolScenario:
                 schedule_reboots(simulation, machine, self.expected_step_s, host.handle_reboot)
         if self._link_fault:
             LinkFault(self.simulation, self._link_fault, self.expected_step_s)
+        self._repair_hosts()
         max_stall_s = MAX_STALL_STEPS * self.expected_step_s
         if self._exchange_steps is None:
             for _ in range(STEP_COUNT):
@@ -170,6 +171,14 @@ class PoolScenario:
             self.simulation.run_overlapped_steps(STEP_COUNT, exchange_s, max_stall_s)
         if errors := self.simulation.network.protocol_errors:
             raise ViolationError("protocol", errors[0])
+
+    def _repair_hosts(self) -> None:
+        """Once no trusted host is left, an operator removes a miscomputing one, and readmits."""
+        simulation, machine = self.simulation, self._injector.faulty_machine
+        if readmit_all_hosts(simulation.pool) and self._miscomputation and machine:
+            simulation.world.record_event("fault:repair", machine.name)
+            simulation.launcher.remove_machine(machine)
+        simulation.world.call_later(self.expected_step_s / 2, self._repair_hosts)
 
 
 def _estimate_step_s(

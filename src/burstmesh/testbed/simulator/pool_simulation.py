@@ -20,6 +20,7 @@ from burstmesh.testbed.simulator.scaled_model import CHUNK_SIZE, ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedLauncher, SimulatedWorker, WorkerProfile
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.training.codec import unpack
+from burstmesh.training.norm_summary import RepetitionResult
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import POOL_PROTOCOL
@@ -60,7 +61,7 @@ class PoolSimulation:
         """Those that are open in the pool, in the order of their start."""
         self.shards = ShardSet.from_range(0, scaled_model.run.batch.sequences)
         self.failures: list[str] = []
-        self.is_held = False
+        self.repetitions: dict[ShardSet, RepetitionResult] = {}
         self.allows_wrong_sum: Callable[[int], bool] = lambda step: False
         self.longest_stall_s = 0.0
         """The longest time within a step in which the peer has acknowledged no byte of a sum."""
@@ -74,7 +75,6 @@ class PoolSimulation:
         self.host.stop(resets_links=False)
         for worker in [w for w in self.launcher.workers.values() if w not in stale_workers]:
             worker.stop("killed")
-        self.is_held = False
         self._start_peer()
 
     def _start_peer(self) -> None:
@@ -223,7 +223,7 @@ class PoolSimulation:
     def handle_pool_failure(self, step_id: StepId, shards: ShardSet, message: str) -> None:
         self.failures.append(message)
 
-    def handle_pool_accusation(self, host_names: str, delivered_steps: Collection[int]) -> None:
+    def handle_pool_quarantine(self, host_names: str, delivered_steps: Collection[int]) -> None:
         """Like the mesh, assign a retracted step again, unless `finish_step` has committed it."""
 
         def repeat_step(step: SimulatedStep) -> None:
@@ -237,8 +237,13 @@ class PoolSimulation:
             step.is_retracting = True
             self.process.call_later(0, partial(repeat_step, step))
 
-    def handle_pool_hold(self, is_held: bool) -> None:
-        self.is_held = is_held
+    def handle_pool_repetition(
+        self, step_id: StepId, shards: ShardSet, result: RepetitionResult
+    ) -> None:
+        self.repetitions[shards] = result
+
+    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
+        return False
 
     def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
         pass
@@ -252,7 +257,7 @@ class PoolSimulation:
     def _is_finished(self, step: SimulatedStep) -> bool:
         """Return whether a leader could propose `step`."""
         is_complete = len(step.sums) >= len(self.scaled_model.layout.gradient_chunks)
-        return is_complete and not (self.is_held or step.is_retracting)
+        return is_complete and not step.is_retracting
 
     def _get_progress(self, step: SimulatedStep) -> tuple[int, int]:
         reducers = (s.collector.reducer for s in self.pool.steps if s.step_id == step.step_id)

@@ -9,6 +9,7 @@ from typing import Any
 from burstmesh.runtime import Link
 from burstmesh.testbed.simulator.engine import FakeCompute
 from burstmesh.testbed.simulator.faults import FaultInjector
+from burstmesh.testbed.simulator.host_faults import readmit_all_hosts
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import (
@@ -20,6 +21,8 @@ from burstmesh.transfer.messages import (
     WeightRequest,
     Weights,
 )
+
+_READMISSION_INTERVAL_S = 5.0
 
 
 class WorkerFaultInjector(FaultInjector):
@@ -59,6 +62,7 @@ class WorkerFaultInjector(FaultInjector):
             indices = [index for index in missing if store.find_base(index) is own]
             for index in indices[:1]:
                 self._record_fault("corrupt_base", worker.process.name)
+                self._schedule_readmissions()
                 store.segments.view_chunk(own, index)[0] ^= 1
             return bool(indices)
 
@@ -72,6 +76,7 @@ class WorkerFaultInjector(FaultInjector):
             sums = [s for source in sources.values() for s in source.sums.values() if s.packed]
             for retained in sums[:1]:
                 self._record_fault("corrupt_sum", worker.process.name)
+                self._schedule_readmissions()
                 retained.packed = packed = bytearray(retained.packed)
                 # The first byte is a block's width, whose change can make the sum malformed.
                 offset = 0 if self._world.draw_boolean(0.3) else self._random.randrange(len(packed))
@@ -106,6 +111,7 @@ class WorkerFaultInjector(FaultInjector):
         computes = self._list_computes()
         if computes and not self._world.counters["fault:range_error"]:
             self._record_fault("range_error")
+            self._schedule_readmissions()
             computes[0].next_error = GradientRangeError(0)
 
     def inject_worker_cut(self) -> None:
@@ -138,6 +144,13 @@ class WorkerFaultInjector(FaultInjector):
 
     def inject_relay_fault(self) -> None:
         self._arm_action("relay_fault", WeightRequest)
+
+    def _schedule_readmissions(self) -> None:
+        """A transient fault can quarantine all hosts of a lab, which then needs `readmit`."""
+        for peer in self._peers:
+            if peer.node and readmit_all_hosts(peer.pool):
+                self._world.record_event("readmission", peer.name)
+        self._world.call_later(_READMISSION_INTERVAL_S, self._schedule_readmissions)
 
     def _list_workers(self) -> list[SimulatedWorker]:
         peer = self._choose_peer()

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, TypeAlias
 
@@ -71,7 +71,6 @@ class SimulatedLauncher:
         peer_address: str,
         layout: Layout,
         profile: WorkerProfile,
-        peer_machine: Machine | None = None,
     ) -> None:
         self.peer_host = peer_host
         self.peer_address = peer_address
@@ -88,23 +87,15 @@ class SimulatedLauncher:
         self.on_load: Callable[[SimulatedWorker], None] = lambda _: None
         """Called before a worker's first canary."""
         self._world = peer_host.process.world
-        if peer_machine is None:
-            self._world.counters["machine"] += 1
-            name = f"machine-{self._world.counters['machine']}"
-            peer_machine = Machine(name, profile.core_count or 1 << 10)
-        self._peer_machine = peer_machine
+        self._world.counters["machine"] += 1
+        name = f"machine-{self._world.counters['machine']}"
+        self._peer_machine = Machine(name, profile.core_count or 1 << 10)
         peer_host.machine_name = self._peer_machine.name
         self.peer_memory = SimulatedMemory(self._peer_machine, lambda: peer_host.process.is_alive)
         self._listener: LauncherListener | None = None
 
     def create_peer_compute(self, run: RunConfig) -> PeerCompute:
-        """Also set `verifier_launcher`."""
-        profile = replace(self.profile, workers_per_machine=0, aggregator_count=0)
-        fields = (self.peer_host, self.peer_address, self.layout, profile, self._peer_machine)
-        self.verifier_launcher = SimulatedLauncher(*fields)
-        self.verifier_launcher.ports = self.ports
-        is_native = run.model.engine == "native"
-        return PeerCompute(self.verifier_launcher, compute_canary if is_native else None)
+        return PeerCompute(compute_canary if run.model.engine == "native" else None)
 
     def start(self, listener: LauncherListener) -> None:
         self._listener = listener
