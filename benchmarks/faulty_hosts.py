@@ -1,12 +1,12 @@
-"""Counts the wrong steps until a simulated pool excludes a faulty host (journal/canary.md).
+"""Counts the wrong steps until a simulated pool excludes a host (journal/audits-off-the-step.md).
 
 Usage, from the repository's root: python -m benchmarks.faulty_hosts SEED_COUNT FAULT...
 """
 
+import logging
 import random
 import sys
 
-from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 
 HOST_COUNT, CORE_COUNT, MAX_STEP_COUNT = 4, 8, 60
@@ -46,22 +46,21 @@ def measure_fault(fault, seed):
     simulated = PilotPool(shard_count, worker_counts, seed=seed, audit_fraction=0.01)
     for _ in range(generator.randint(1, 14)):
         simulated.run_step()
-    for worker in simulated.list_workers(generator.choice(simulated.machines)):
+    faulty_machine = generator.choice(simulated.machines)
+    for worker in simulated.list_workers(faulty_machine):
         inject_fault(worker.compute, fault, generator)
-    wrong_count = 0
+    faulty_name, wrong_count = faulty_machine.name, 0
     for step_count in range(1, MAX_STEP_COUNT + 1):
-        is_wrong = False
-        try:
-            simulated.run_step()
-        except ViolationError:
-            is_wrong = True
-        simulated.advance_time(COMMIT_S)
-        if simulated.get_excluded_hosts():
+        wrong_count += simulated.run_unchecked_step(COMMIT_S)
+        if excluded_names := simulated.get_excluded_hosts():
+            assert excluded_names == [faulty_name]
             return step_count, wrong_count
-        wrong_count += is_wrong
     return None, wrong_count
 
 
 if __name__ == "__main__":
+    logging.disable(logging.ERROR)
     for name in sys.argv[2:]:
-        print(name, [measure_fault(name, seed) for seed in range(int(sys.argv[1]))], flush=True)
+        results = [measure_fault(name, seed) for seed in range(int(sys.argv[1]))]
+        mean_count = sum(wrong_count for _, wrong_count in results) / len(results)
+        print(f"{name}: {mean_count:.2f} wrong steps a run; {results}", flush=True)

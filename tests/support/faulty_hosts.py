@@ -1,6 +1,5 @@
 """Simulated pools whose workers are started by the test, and hosts that miscompute in them."""
 
-import contextlib
 import itertools
 
 from burstmesh.testbed.simulator.runtime import ViolationError
@@ -25,8 +24,9 @@ class PilotPool(SimulatedPool):
     def __init__(self, shard_count, worker_counts, **settings):
         super().__init__(shard_count, workers=0, **settings)
         self.machines, self.corruptions = [], {}
+        self.retracted_steps = []
         self._worker_numbers = itertools.count()
-        self.launcher.on_message = self.launcher.verifier_launcher.on_message = self._corrupt_worker
+        self.launcher.on_message = self._corrupt_worker
         for worker_count in worker_counts:
             self.add_machine(worker_count)
 
@@ -65,22 +65,28 @@ class PilotPool(SimulatedPool):
     def get_excluded_hosts(self):
         return list(self.pool.get_status().excluded_hosts)
 
-    def run_unchecked_step(self):
-        with contextlib.suppress(ViolationError):
+    def get_quarantined_hosts(self):
+        return list(self.pool.get_status().quarantined_hosts)
+
+    def run_unchecked_step(self, commit_s=1.0):
+        """Return whether a leader that proposes `commit_s` after the last sum commits wrong sums."""
+        try:
             self.run_step()
+        except ViolationError as error:
+            if "is wrong" not in str(error):
+                raise
+            self.advance_time(commit_s)
+            return self.step_id.step not in self.retracted_steps
+        self.advance_time(commit_s)
+        return False
 
-    def handle_pool_sum(self, partial):
-        super().handle_pool_sum(partial)
-        self._commit_finished_step()
+    def handle_pool_quarantine(self, host_names, delivered_steps):
+        super().handle_pool_quarantine(host_names, delivered_steps)
+        committed_steps = [step.step_id.step for step in self.steps if step.is_committed]
+        self.retracted_steps += [step for step in delivered_steps if step in committed_steps]
 
-    def handle_pool_hold(self, is_held):
-        super().handle_pool_hold(is_held)
-        self._commit_finished_step()
 
-    def _commit_finished_step(self):
-        """A leader may propose at once, so a later retraction must not empty `sums`."""
-        if self.is_step_finished:
-            self._committed_step_id = self.step_id
+
 
     def draw_slow_workers(self):
         """Keep the slowdowns that the test has set."""

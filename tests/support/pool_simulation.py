@@ -12,7 +12,6 @@ from burstmesh.testbed.simulator.scaled_model import ScaledModel
 from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.testbed.worker_faults import WorkerFaults
 from burstmesh.worker.planner import plan_memory
-from tests.support.norm_history import add_earlier_norms
 
 SHARD_S = 8.0
 FAST_MEGABITS_PER_S = 1e5
@@ -23,7 +22,6 @@ class SimulatedPool(PoolSimulation):
     """By default links and memory are ample, so that durations show only the policies.
 
     An attempt has one thread, and so takes `shard_s`, unless `plan` allows more.
-    The first step audits its largest terms, unless `has_earlier_norms`.
     """
 
     def __init__(
@@ -39,8 +37,7 @@ class SimulatedPool(PoolSimulation):
         peer_megabits_per_s=FAST_MEGABITS_PER_S,
         faults=None,
         get_bits=None,
-        evidence_storage=None,
-        has_earlier_norms=False,
+        fault_record_storage=None,
         **config,
     ):
         run, engine = create_target_run(shard_count), get_target_engine("mixed")
@@ -63,11 +60,9 @@ class SimulatedPool(PoolSimulation):
             faults,
             peer_megabits_per_s,
             seed,
-            evidence_storage,
+            fault_record_storage,
         )
         self.process.job_duration_s /= cpus
-        if has_earlier_norms:
-            add_earlier_norms(self.pool)
         self.wait_until(lambda: len(self.pool.manager.list_computing()) == pool_config.workers)
 
     @property
@@ -80,14 +75,7 @@ class SimulatedPool(PoolSimulation):
         assignments = self.pool.step.scheduler.assignments
         return self.sums + [total for a in assignments for total in a.totals.values()]
 
-    @property
-    def verifiers(self) -> list[SimulatedWorker]:
-        return list(self.launcher.verifier_launcher.workers.values())
 
-    def set_verifier_launch_delay(self, launch_s):
-        """If the verifier's launch is slow, a worker repeats its task instead."""
-        launcher = self.launcher.verifier_launcher
-        launcher.profile = dataclasses.replace(launcher.profile, launch_s=launch_s)
 
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.name]

@@ -309,8 +309,7 @@ class Auditor:
         new_chunks = repetition.chunks & audit.terms.chunks & ~repetition.compared_chunks
         if new_chunks and repetition.differing_index is None and _have_one_cpu_type(audit):
             repetition.compared_chunks |= new_chunks
-            indices = list(iterate_bits(new_chunks))
-            pairs = zip(indices, audit.terms.add_checksums(indices, audit.indices), strict=True)
+            pairs = audit.terms.add_checksums(list(iterate_bits(new_chunks)), audit.indices).items()
             differing = (i for i, checksum in pairs if repetition.terms[i].checksum != checksum)
             repetition.differing_index = next(differing, None)
         has_failed_alone = not repetition.is_finite and audit.terms.is_complete

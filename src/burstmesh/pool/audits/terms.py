@@ -24,6 +24,8 @@ class AssignmentTerms:
         shape = (assignment.gradient_indices.bit_length(), len(assignment.indices))
         self._checksums = np.zeros(shape, np.uint64)
         """Each term's checksum is in the column of its first shard."""
+        self._is_boundary = np.zeros((shape[0], shape[1] + 1), bool)
+        """Whether a term begins or ends before that column."""
 
     @property
     def is_complete(self) -> bool:
@@ -40,6 +42,7 @@ class AssignmentTerms:
         ranges = [attempt.task.indices for attempt in producers]
         columns = [indices.start - self.assignment.indices.start for indices in ranges]
         self._checksums[gradient_index, columns] = terms["checksum"]
+        self._is_boundary[gradient_index, [*columns, -1]] = True
         self._producers[gradient_index] = producers
         self.unlogged_attempts.update(producers)
         self.chunks |= 1 << gradient_index
@@ -52,14 +55,20 @@ class AssignmentTerms:
         log_sum = float(terms["log_sum"].sum())
         return NormSummary(int(terms["weight"].sum()), log_sum, tuple(largest))
 
-    def add_checksums(self, gradient_indices: list[int], indices: range) -> list[int]:
-        """Return the checksum of each chunk's sum over `indices`, which are those of some task.
+    def add_checksums(self, gradient_indices: list[int], indices: range) -> dict[int, int]:
+        """Return the checksum of each chunk's sum over `indices`, by gradient index.
 
-        Tasks are only ever split, so no term straddles `indices`.
+        It omits the chunks that an attempt with more shards has produced, before its task was split.
         """
-        start = indices.start - self.assignment.indices.start
-        checksums = self._checksums[gradient_indices, start : start + len(indices)]
-        return list(checksums.sum(axis=1).tolist())
+        start, stop = (
+            index - self.assignment.indices.start for index in (indices.start, indices.stop)
+        )
+        rows = [
+            i
+            for i in gradient_indices
+            if self._is_boundary[i, start] and self._is_boundary[i, stop]
+        ]
+        return dict(zip(rows, self._checksums[rows, start:stop].sum(axis=1).tolist(), strict=True))
 
     def list_producers(self, gradient_index: int, indices: range) -> list[Worker]:
         """Return the workers that may have affected that chunk's sum over `indices`."""

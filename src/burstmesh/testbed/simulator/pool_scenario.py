@@ -19,7 +19,11 @@ from burstmesh.config.run import BatchConfig, DataConfig, ModelConfig, Precision
 from burstmesh.model.engines import create_engine
 from burstmesh.model.stage import Engine
 from burstmesh.model.weights import get_weight_bytes
-from burstmesh.testbed.simulator.host_faults import HostFaultInjector, HostFaultKind, readmit_all_hosts
+from burstmesh.testbed.simulator.host_faults import (
+    HostFaultInjector,
+    HostFaultKind,
+    readmit_all_hosts,
+)
 from burstmesh.testbed.simulator.host_reboots import schedule_reboots
 from burstmesh.testbed.simulator.link_faults import LinkFault, LinkFaultKind
 from burstmesh.testbed.simulator.miscomputing_host import MiscomputationKind, MiscomputingHost

@@ -147,7 +147,7 @@ class WorkerFaultInjector(FaultInjector):
 
     def _schedule_readmissions(self) -> None:
         """A transient fault can quarantine all hosts of a lab, which then needs `readmit`."""
-        for peer in self._peers:
+        for peer in self._checker.peers.values():
             if peer.node and readmit_all_hosts(peer.pool):
                 self._world.record_event("readmission", peer.name)
         self._world.call_later(_READMISSION_INTERVAL_S, self._schedule_readmissions)
