@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from burstmesh.cli.main import main
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME, open_evidence
+from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME, open_fault_records
 from burstmesh.directory.startup import lock_directory
-from burstmesh.pool.evidence import Exclusion, HostEvidence, Suspicion
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords, FaultRecord
 from burstmesh.transfer.messages import Host
 from tests.support.runs import write_run
 
@@ -30,22 +30,22 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(
 ):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
-    first, second = (Exclusion(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
-    suspicions = tuple(Suspicion(Host(name), "differs") for name in "xz")
-    evidence = HostEvidence(exclusions=(first, second), suspicions=suspicions)
-    (directory / EVIDENCE_FILE_NAME).write_bytes(msgspec.json.encode(evidence))
+    first, second = (FaultRecord(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
+    suspicions = tuple(FaultRecord(Host(name), "differs") for name in "xz")
+    evidence = FaultRecords(exclusions=(first, second), quarantines=suspicions)
+    (directory / FAULT_RECORDS_FILE_NAME).write_bytes(msgspec.json.encode(evidence))
     monkeypatch.setattr("burstmesh.peer.control.client.REQUEST_TIMEOUT_S", 0.2)
     with lock_directory(directory):
         assert run_command("readmit", directory, "x") == 2
     assert "is in use" in capsys.readouterr().err
-    assert open_evidence(directory, None).initial == evidence
+    assert open_fault_records(directory, None).initial == evidence
     assert run_command("readmit", directory, "x") == 0
-    expected = HostEvidence(
+    expected = FaultRecords(
         exclusions=(second,),
-        suspicions=suspicions[1:],
+        quarantines=suspicions[1:],
         readmissions=ANY,
     )
-    assert open_evidence(directory, None).initial == expected
+    assert open_fault_records(directory, None).initial == expected
 
 
 def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
@@ -53,17 +53,17 @@ def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
 ):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
-    path = directory / EVIDENCE_FILE_NAME
+    path = directory / FAULT_RECORDS_FILE_NAME
     path.write_bytes(b"{")
     for arguments in (["x"], [], ["x", "--unlisted"]):
         assert run_command("readmit", directory, *arguments) == 2
         assert "--unlisted" in capsys.readouterr().err
     assert path.read_bytes() == b"{"
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_evidence(directory, None).initial == HostEvidence(readmissions=ANY, accusations=ANY)
+    assert open_fault_records(directory, None).initial == FaultRecords(readmissions=ANY, accusations=ANY)
     assert run_command("readmit", directory, "--unlisted") == 2
-    exclusions = (Exclusion(Host("x"), "failed", frozenset([("x", "")])),)
-    path.write_bytes(msgspec.json.encode(HostEvidence(exclusions=exclusions, is_incomplete=True)))
+    exclusions = (FaultRecord(Host("x"), "failed", frozenset([("x", "")])),)
+    path.write_bytes(msgspec.json.encode(FaultRecords(exclusions=exclusions, is_incomplete=True)))
     assert run_command("readmit", directory, "--unlisted") == 0
-    expected = HostEvidence(exclusions=exclusions, readmissions=ANY)
-    assert open_evidence(directory, None).initial == expected
+    expected = FaultRecords(exclusions=exclusions, readmissions=ANY)
+    assert open_fault_records(directory, None).initial == expected

@@ -10,13 +10,13 @@ import pytest
 
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory import approval_files
-from burstmesh.directory.host_evidence import open_evidence
+from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.directory.upgrades import load_upgrades
 from burstmesh.errors import InputError
 from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
-from burstmesh.pool.evidence import HostEvidence
+from burstmesh.pool.fault_records import FaultRecords
 from burstmesh.storage.reader import read_steps
 from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
@@ -70,23 +70,23 @@ def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):
     assert load_membership_step(MemberDigests(copy, RUN_KEY).find_latest_members()) == 5
 
 
-def test_failed_copy_of_the_host_evidence_is_repeated(copy, monkeypatch):
+def test_failed_copy_of_the_fault_records_is_repeated(copy, monkeypatch):
     digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
     digests.open_directory()
-    storage = open_evidence(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    storage = open_fault_records(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
     with monkeypatch.context() as patch:
         failures = fail_path_method(patch, "replace", path)
-        storage.save(HostEvidence(is_incomplete=True), None)
+        storage.save(FaultRecords(is_incomplete=True), None)
     assert failures
     digests.repeat_failed_copies()
     assert path.read_bytes() == (copy / path.name).read_bytes()
 
 
-def test_deleted_copy_of_the_host_evidence_is_written_with_the_next_vote_digest(copy):
+def test_deleted_copy_of_the_fault_records_is_written_with_the_next_vote_digest(copy):
     digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
     digest_directory = digests.open_directory()
-    storage = open_evidence(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
-    storage.save(HostEvidence(is_incomplete=True), None)
+    storage = open_fault_records(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    storage.save(FaultRecords(is_incomplete=True), None)
     shutil.rmtree(path.parent)
     digest_directory.write(VOTE_DIGEST_FILE_NAME, 0, b"digest")
     assert path.read_bytes() == (copy / path.name).read_bytes()

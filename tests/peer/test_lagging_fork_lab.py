@@ -14,20 +14,20 @@ from burstmesh.config.approvals import (
 from burstmesh.config.members import Member, format_members, load_fork_id, load_members
 from burstmesh.directory.approval_files import load_amendment_approval, load_ledger, save_ledger
 from burstmesh.directory.fork import fork_run
-from burstmesh.directory.host_evidence import open_evidence
+from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.net.identity import create_member_credential
 from burstmesh.net.revocation_file import load_revocations
-from burstmesh.pool.evidence import Exclusion, HostEvidence
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from burstmesh.transfer.messages import Host
 from tests.peer.test_fork_members import check_training, fork_peer
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
-EVIDENCE = HostEvidence(
-    exclusions=(Exclusion(Host("faulty"), "failed", frozenset([("faulty", "")])),)
+RECORDS = FaultRecords(
+    exclusions=(FaultRecord(Host("faulty"), "failed", frozenset([("faulty", "")])),)
 )
 
 
@@ -54,7 +54,7 @@ def initialize_founder(histories, holder, member):
 
 def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_path):
     parent, target = histories["backup"][0].directory, tmp_path / "new/a"
-    open_evidence(parent, lambda write, _: write()).save(EVIDENCE, None)
+    open_fault_records(parent, lambda write, _: write()).save(RECORDS, None)
     holder = fork_peer(histories["grown"][1], tmp_path / "new/b", members)
     founders_path = holder.directory / "founders.toml"
     with pytest.raises(InputError, match=r"no record of step 9.*founders\.toml"):
@@ -67,7 +67,7 @@ def test_lagging_lab_forks_with_the_founders_of_a_fork(histories, members, tmp_p
         wait_until(lambda: load_ledger(target).amendments)
         run_cli("amend", target, "--approve", load_amendment_approval(holder.directory).digest)
     check_training([holder, lagging], "grown")
-    assert open_evidence(target, None).initial.exclusions == EVIDENCE.exclusions
+    assert open_fault_records(target, None).initial.exclusions == RECORDS.exclusions
 
 
 def test_init_approves_no_list_from_the_fork_of_a_lagging_lab(histories, members, tmp_path):
@@ -80,7 +80,7 @@ def test_init_approves_no_list_from_the_fork_of_a_lagging_lab(histories, members
 
 def test_fork_keeps_the_copies_of_other_labs_exclusions(histories, members, tmp_path):
     parent, key = histories["grown"][1], get_approver_id(members[0])
-    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))
+    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(RECORDS))
     kept = {key: copy, f"{members[0].name}/00000000": copy}  # The latter is an earlier key.
     dropped = {"gone/00000000": copy, f"{key}/revocations": copy}
     save_ledger(parent.directory, ApprovalSet(hosts=kept | dropped))
@@ -111,7 +111,7 @@ def test_plain_fork_keeps_the_exclusions_of_a_lab_that_can_join_it(histories, tm
     lab = Member(name=name, certificate=create_member_credential(name).certificate)
     latest = {"replaced": [*others, lab], "removed": others, "added": [*others, last, lab]}[change]
     (parent / "members.toml").write_text(format_members(latest, 9))
-    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(EVIDENCE))
+    copy = EvidenceCopy(sequence=5, content=msgspec.json.encode(RECORDS))
     save_ledger(parent, ApprovalSet(hosts={get_approver_id(lab): copy}))
     fork_run(parent, 8, target := tmp_path / "new/b")
     assert name not in [member.name for member in load_members(target / "members.toml")]

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from burstmesh.cli.commands.members import _find_joined_lab
 from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_member_approval
-from burstmesh.directory.host_evidence import EVIDENCE_FILE_NAME
+from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME
 from burstmesh.directory.invitations import (
     INVITATIONS_FILE_NAME,
     Redemption,
@@ -29,7 +29,7 @@ from burstmesh.peer.vote_digest import (
     get_vote_digest_path,
 )
 from tests.peer.test_approvals import create_mesh
-from tests.peer.test_lagging_fork_lab import EVIDENCE
+from tests.peer.test_lagging_fork_lab import RECORDS
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command
 from tests.support.meshes import run_peers
@@ -167,9 +167,9 @@ def test_fork_inherits_the_exclusions_in_the_copy_of_the_owner(tmp_path, owner_i
     with run_peers(peers, until_step=1):
         pass
     os.chown(path := peer.directory.resolve(), owner_id, owner_id)
-    content = msgspec.json.encode(EVIDENCE)
+    content = msgspec.json.encode(RECORDS)
     with switch_user(owner_id, []):
         copy_directory = create_digest_directory(get_vote_digest_path(path), path)
-        (copy_directory / EVIDENCE_FILE_NAME).write_bytes(content)
+        (copy_directory / FAULT_RECORDS_FILE_NAME).write_bytes(content)
     run_cli("fork", path, "--step", 1, "--dir", tmp_path / "fork")
-    assert EVIDENCE.exclusions[0].host.name in (tmp_path / "fork" / EVIDENCE_FILE_NAME).read_text()
+    assert RECORDS.exclusions[0].host.name in (tmp_path / "fork" / FAULT_RECORDS_FILE_NAME).read_text()

@@ -39,14 +39,14 @@ def test_an_outlier_never_reaches_a_sum(step_count, fault_s, workers_per_machine
 
 def test_a_loss_spike_needs_one_audit():
     simulated = create_warm_pool(
-        4, 3, workers=6, get_bits=lambda step: 30 if step == 2 else 6, has_earlier_norms=True
+        4, 3, workers=6, get_bits=lambda step: 30 if step == 2 else 6
     )
     assert simulated.counters["verification"] + simulated.counters["audit"] == 1
 
 
 def test_a_confirmed_outlier_is_delivered():
     simulated = create_warm_pool(
-        1, 2, workers=3, get_bits=lambda step: 30 if step == 2 else 6, has_earlier_norms=True
+        1, 2, workers=3, get_bits=lambda step: 30 if step == 2 else 6
     )
     assert simulated.counters["verification"] == 1
     assert not simulated.counters["faulty_worker"]

@@ -68,7 +68,7 @@ def test_the_successor_of_a_convicted_worker_is_no_other_machine(host_count):
     simulated.kill_workers(machine)
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     simulated.start_worker(machine)
-    manager.exclude_host(faulty_worker, "is faulty")
+    hosts.exclude_host(faulty_worker, "is faulty")
     is_only_host = host_count == 1
     assert bool(simulated.get_excluded_hosts()) != is_only_host
     simulated.kill_workers(machine)
@@ -85,7 +85,7 @@ def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     machine.cpu_set = CpuSet("restarted pilot", 1)
     simulated.start_worker(machine)
-    manager.exclude_host(faulty_worker, "is faulty")
+    hosts.exclude_host(faulty_worker, "is faulty")
     assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
 
 
@@ -97,5 +97,5 @@ def test_clones_that_follow_a_convicted_machine_are_not_excluded(successor_count
     simulated.kill_workers(machine)
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     clones = [simulated.add_machine(1, machine.host) for _ in range(successor_count)]
-    manager.exclude_host(faulty_worker, "is faulty")
+    hosts.exclude_host(faulty_worker, "is faulty")
     assert simulated.get_excluded_hosts() and list_ready_machines(simulated) >= set(clones)

@@ -64,7 +64,7 @@ def test_machines_that_join_one_by_one_do_not_all_dial_the_same_partners():
 @pytest.mark.parametrize("profile", [HOSTS, {}, {"aggregator_count": 2}], ids=str)
 def test_a_firewall_between_workers_costs_no_more_than_one_probe(profile):
     expected_s, *expected_bytes = run_without_inbound_connections(12, profile, workers=16)
-    simulated = SimulatedPool(12, workers=16, profile=profile, has_earlier_norms=True)
+    simulated = SimulatedPool(12, workers=16, profile=profile)
     simulated.cut_machines(simulated.launcher.machines, simulated.launcher.machines)
     assert simulated.run_step() < expected_s + SHARD_S / 2
     simulated.run_step()
@@ -92,7 +92,7 @@ def test_machines_behind_nat_with_equal_addresses_use_the_peer(monkeypatch):
         start_worker(worker)
 
     monkeypatch.setattr(SimulatedWorker, "start", start_behind_nat)
-    simulated = SimulatedPool(12, workers=16, profile=HOSTS, has_earlier_norms=True)
+    simulated = SimulatedPool(12, workers=16, profile=HOSTS)
     assert simulated.run_step() < expected_s + SHARD_S / 2
     assert max(simulated.run_step() for _ in range(4)) < 1.1 * expected_s
     assert simulated.counters["path_failed"]

@@ -215,7 +215,7 @@ def test_no_probe_has_a_payload_if_only_a_throttled_worker_is_late(seed):
 
 
 def test_a_spare_takes_the_task_of_a_worker_that_runs_a_canary():
-    simulated = create_warm_pool(2, workers=4, audit_fraction=0.2, has_earlier_norms=True)
+    simulated = create_warm_pool(2, workers=4, audit_fraction=0.2)
     busy_workers = {w for w in simulated.pool.manager.ready if w.report.is_running_canary}
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)

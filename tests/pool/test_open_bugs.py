@@ -49,7 +49,7 @@ def test_host_that_a_restored_backup_does_not_list_delivers_no_wrong_sum(tmp_pat
 def test_last_sampled_worker_of_a_host_is_found_within_one_turn():
     step_counts = []
     for faulty_index in range(3):
-        simulated = PilotPool(3, [3], audit_fraction=1 / 6, has_earlier_norms=True)
+        simulated = PilotPool(3, [3], audit_fraction=1 / 6)
         simulated.run_step()
         faulty = simulated.list_workers(simulated.machines[0])[faulty_index]
         faulty.compute.corrupt_values = flip_low_bit
@@ -90,7 +90,7 @@ def test_healthy_tasks_with_one_very_long_answer_are_only_sampled(monkeypatch):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier ends the turn")
 def test_peer_machine_delivers_one_turn_of_wrong_steps_if_other_labs_overtake_its_audits():
-    simulated = PilotPool(1, [], audit_fraction=0.5, has_earlier_norms=True)
+    simulated = PilotPool(1, [], audit_fraction=0.5)
     simulated.set_verifier_launch_delay(0)
     peer_machine = simulated.add_local_workers(1)
     simulated.run_step()

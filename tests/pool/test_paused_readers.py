@@ -49,7 +49,7 @@ def test_a_reader_that_has_lost_its_claim_adds_no_sum_and_is_not_accused(is_rest
 
 @pytest.mark.parametrize("has_reader", [False, True])
 def test_a_lost_page_of_the_peers_segment_is_a_fault_of_the_peer(has_reader):
-    simulated = PilotPool(1, [], has_earlier_norms=True)
+    simulated = PilotPool(1, [])
     machine = simulated.add_local_workers(1)
     simulated.start_step()
     simulated.advance_time(SHARD_S / 2)

@@ -46,7 +46,6 @@ def test_the_widest_sums_flow_through_the_smallest_cap_without_any_fallback(fan_
         cap_bytes=cap_bytes,
         get_bits=lambda _: MAX_SHARD_BITS,
         fan_in=fan_in,
-        has_earlier_norms=True,
     )
     assert simulated.run_step() < 2 * SHARD_S
     assert simulated.counters["group"] == 1
@@ -91,7 +90,6 @@ def test_totals_that_a_node_has_released_are_added_again_when_its_parent_dies():
         stripes=1,
         plan={"sum_bytes": 80 << 20},
         cap_bytes=2 * 10**9,
-        has_earlier_norms=True,
     )
     simulated.start_step()
     simulated.advance_time(0.3 * SHARD_S)

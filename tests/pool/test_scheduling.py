@@ -14,7 +14,7 @@ def start_step(simulated, delay_s=0.1):
 
 
 def test_workers_that_arrive_after_the_start_of_a_step_share_it():
-    simulated = SimulatedPool(40, workers=0, profile={"launch_s": 0.3}, has_earlier_norms=True)
+    simulated = SimulatedPool(40, workers=0, profile={"launch_s": 0.3})
     simulated.start_step()
     for index in range(60):
         simulated.launcher.launch(f"pilot-{index}")

@@ -5,7 +5,7 @@ import pytest
 
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
-from burstmesh.pool.evidence import Exclusion, HostEvidence
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from tests.simulator.test_retraction import FaultyLab
 
 
@@ -13,10 +13,10 @@ from tests.simulator.test_retraction import FaultyLab
 def test_a_restored_pool_delivers_nothing_before_it_has_its_exclusions(is_leader, monkeypatch):
     lab = FaultyLab(3, is_leader, is_healthy=True)
     peer = lab.peer
-    peer.pool.manager.exclude_host(lab.worker, "is faulty")
+    peer.pool.hosts.exclude_host(lab.worker, "is faulty")
     lab.wait_until(lambda: all(other.approvals.hosts for other in lab.others))
     peer.stop(loses_power=True)
-    peer.approvals, peer.host_evidence = ApprovalSet(), HostEvidence()
+    peer.approvals, peer.fault_records = ApprovalSet(), FaultRecords()
     add_approvals = ApprovalLedger.add_approvals
     other_ledgers = [other.node.ledger for other in lab.others]
     monkeypatch.setattr(
@@ -33,7 +33,7 @@ def test_a_restored_pool_delivers_nothing_before_it_has_its_exclusions(is_leader
     lab.world.run_until(lambda: False, 3)
     assert "pool_done" not in peer.pool.get_status().counters
     monkeypatch.undo()
-    lab.wait_until(lambda: peer.host_evidence.exclusions)
+    lab.wait_until(lambda: peer.fault_records.exclusions)
     assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]
     lab.simulation.require_step("after the restore", 8, lambda: [peer, *lab.others])
 
@@ -42,12 +42,12 @@ def test_lone_member_merges_the_copy_in_its_own_ledger():
     """`fork --members` carries that copy over, and a lone member gets no heartbeat."""
     lab = FaultyLab(1, is_leader=True, is_healthy=True)
     peer = lab.peer
-    peer.pool.manager.exclude_host(lab.worker, "is faulty")
-    lab.wait_until(lambda: peer.host_evidence.exclusions)
+    peer.pool.hosts.exclude_host(lab.worker, "is faulty")
+    lab.wait_until(lambda: peer.fault_records.exclusions)
     peer.stop(loses_power=True)
-    copy = EvidenceCopy(sequence=1, content=msgspec.json.encode(peer.host_evidence))
+    copy = EvidenceCopy(sequence=1, content=msgspec.json.encode(peer.fault_records))
     peer.approvals = ApprovalSet(hosts={get_approver_id(peer.member): copy})
-    peer.host_evidence = HostEvidence()
+    peer.fault_records = FaultRecords()
     peer.start()
     lab.simulation.require_step("after the restart", 8, lambda: [peer])
     assert list(peer.pool.get_status().excluded_hosts) == [lab.worker.host.name]
@@ -57,9 +57,9 @@ def test_lone_member_merges_the_copy_in_its_own_ledger():
 def test_lab_with_a_new_key_gets_the_exclusions_of_its_earlier_key(is_same_name):
     lab = FaultyLab(3, is_leader=False, is_healthy=True)
     peer, host = lab.peer, lab.worker.host
-    evidence = HostEvidence(exclusions=(Exclusion(host, "failed", frozenset([(host.name, "")])),))
+    evidence = FaultRecords(exclusions=(FaultRecord(host, "failed", frozenset([(host.name, "")])),))
     copy = EvidenceCopy(sequence=2**62, content=msgspec.json.encode(evidence))
     key = f"{peer.name if is_same_name else peer.name + '0'}/00000000"
     lab.others[0].add_approvals(ApprovalSet(hosts={key: copy, f"{key}/revocations": copy}))
     lab.simulation.require_step("with the copy", 8, lambda: [peer, *lab.others])
-    assert peer.host_evidence.exclusions == (evidence.exclusions if is_same_name else ())
+    assert peer.fault_records.exclusions == (evidence.exclusions if is_same_name else ())

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.launch.launcher import WorkerExit
-from burstmesh.launch.verifier_launcher import VerifierLauncher
 from burstmesh.net.identity import create_member_credential, issue_worker_token
 from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
@@ -25,7 +24,6 @@ from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker.canary import create_canary_function
 from tests.support import gated_worker
 from tests.support.links import wait_until
-from tests.support.norm_history import add_earlier_norms
 from tests.support.tasks import TaskRunner
 
 _TIMEOUT_S = 60.0
@@ -65,11 +63,8 @@ class ProcessPool:
             LinuxSharedMemory(),
             self,
             PeerCompute(
-                VerifierLauncher(self.runtime, self.get_environment),
-                create_canary_function(runner.run, runner.plan),
-            ),
+                create_canary_function(runner.run, runner.plan)),
         )
-        add_earlier_norms(self.pool)
         self._transport.serve("worker", POOL_PROTOCOL, self.pool)
 
     def __enter__(self):
@@ -169,11 +164,11 @@ class ProcessPool:
     def handle_pool_failure(self, step_id, shards, message):
         self.failures.append(message)
 
-    def handle_pool_accusation(self, host_names, delivered_steps):
+    def handle_pool_quarantine(self, host_names, delivered_steps):
         """A step counts as committed once its sums are delivered."""
 
-    def handle_pool_hold(self, is_held):
-        pass
+    def request_repetition(self, step_id, shards):
+        return False
 
     def handle_pool_canary(self, step, answer, variant):
         pass

@@ -10,7 +10,6 @@ from burstmesh.model.layout import Layout, TensorSpec
 from burstmesh.training import codec
 from burstmesh.training.fixed_point import finish_chunk, quantize_gradient
 from burstmesh.training.partial import has_checksum
-from burstmesh.training.projections import are_projections_close, project_packed
 from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.training.wide_sums import is_wide
@@ -57,7 +56,6 @@ def test_sum_is_accurate_and_independent_of_the_order(sequence_count, max_expone
     maxima = np.abs(quanta).reshape(4, -1, 64).max(axis=(0, 2)).repeat(64)
     errors = np.abs(codec.unpack_floats(total, SIZE) - quanta.sum(axis=0))
     assert (errors <= 4 * np.maximum(1, maxima / 2**11)).all()
-    assert are_projections_close(*[project_packed(total, SIZE)] * 2)
 
 
 @pytest.mark.parametrize("sequence_count", [4, 7, 2048, 2**20])

@@ -125,8 +125,8 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
             reason := step.auditor.find_wait_reason(audit)
         ):
             progress = "waits for another host"
-            for attempt in [r.attempt for r in audit.repetitions if not r.is_complete]:
-                progress = _describe_task(relays, attempt.task) if attempt else "is in another lab"
+            for task in [r.task for r in audit.repetitions if not r.is_complete]:
+                progress = _describe_task(relays, task) if task else "is in another lab"
             return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"
     sources = [s for s in groups.list_sources() if not (isinstance(s, Task) and s.is_audit)]
     if not any(source.missing and not source.parents for source in sources):

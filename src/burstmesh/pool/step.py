@@ -311,7 +311,7 @@ class PoolStep:
             return
         self.context.record_event("range_error", worker, shard=failure.shard)
         if task.is_audit:
-            self._runner.handle_range_error(task)
+            self._runner.handle_range_error(attempt)
         else:
             self.auditor.handle_range_error(attempt, f"shard {failure.shard}: {failure.detail}")
 

@@ -16,7 +16,6 @@ from burstmesh.pool.audits.repetitions import (
     Repetition,
     RepetitionJob,
     RepetitionRunner,
-    get_distance,
 )
 from burstmesh.pool.audits.terms import AssignmentTerms
 from burstmesh.pool.context import Worker
@@ -107,7 +106,7 @@ class Auditor:
     def handle_remote_result(self, shards: ShardSet, result: RepetitionResult) -> None:
         is_valid = len(result) in (0, len(self._context.chunks))
         for audit in [audit for audit in self.audits if is_valid and audit.shards == shards]:
-            for repetition in [r for r in audit.repetitions if not (r.attempt or r.is_complete)]:
+            for repetition in [r for r in audit.repetitions if not (r.task or r.is_complete)]:
                 repetition.is_complete, repetition.is_finite = True, bool(result)
                 for index in iterate_bits(audit.assignment.gradient_indices if result else 0):
                     repetition.add_term(index, result[index])
@@ -154,13 +153,13 @@ class Auditor:
             is_open = not (audit.is_matched or audit.cause == "quarantine")
             is_due = is_open and is_awaited == bool(self.find_wait_reason(audit))
             if is_due and not self._request_remote_repetition(audit):
-                self._runner.start_next_repetition(audit, idle, is_awaited)
+                self._runner.start_next_attempt(audit, idle, is_awaited)
 
     def conclude_audits(self) -> None:
         self._update_producers()
         for audit in list(self.audits):
             if audit in self.audits and not audit.is_matched:
-                self._runner.remove_lost_repetitions(audit)
+                self._runner.remove_untrusted_repetitions(audit)
                 self._conclude_audit(audit)
 
     def _add_audit(self, attempt: Attempt, cause: AuditCause) -> Audit:
@@ -240,12 +239,7 @@ class Auditor:
         idle = self._scheduler.list_idle(manager.list_quarantined())
         attempts = self._list_testable_attempts() if idle else []
         attempts.sort(key=lambda attempt: attempt.fraction)
-        taken = {
-            (repetition.worker.machine_id, audit.indices)
-            for audit in self.audits
-            for repetition in audit.repetitions
-            if repetition.worker
-        }
+        taken = {(audit.machine_id, audit.indices) for audit in self.audits}
         for worker in sorted(idle, key=self._pool.rotation.get_rank):
             usable = (
                 attempt
@@ -258,7 +252,9 @@ class Auditor:
             )
             if has_core and (attempt := next(usable, None)):
                 taken.add((worker.machine_id, attempt.task.indices))
-                self._runner.start_repetition(self._add_audit(attempt, "quarantine"), worker, False)
+                audit = self._add_audit(attempt, "quarantine")
+                audit.machine_id = worker.machine_id
+                self._runner.start_repetition(audit, worker, is_awaited=False)
 
     def _can_test_worker(self, producers: Collection[Worker], worker: Worker) -> bool:
         """Return whether a mismatch with `producers` would be `worker`'s with a second host."""
@@ -284,7 +280,7 @@ class Auditor:
                 )
                 if self._pool.listener.request_repetition(self._step.step_id, audit.shards):
                     audit.repetitions.append(Repetition(None))
-        pending = [r for r in audit.repetitions if not (r.attempt or r.is_complete)]
+        pending = [r for r in audit.repetitions if not (r.task or r.is_complete)]
         if pending and self.find_wait_reason(audit) and now > (audit.remote_deadline or 0):
             self._runner.stop_repetitions(audit, pending)
             return False
@@ -300,7 +296,7 @@ class Auditor:
             self._skip_audit(audit)
         elif not (is_original_complete and any(r.is_complete for r in audit.repetitions)):
             return
-        elif audit.cause == "quarantine" or not self._runner.list_unchecked(audit, True):
+        elif audit.cause == "quarantine" or not self._runner.list_unchecked(audit):
             self._handle_match(audit)
 
     def _is_different(self, audit: Audit, repetition: Repetition) -> bool:
@@ -317,7 +313,8 @@ class Auditor:
 
     def _can_repeat(self, audit: Audit) -> bool:
         if audit.cause == "quarantine":
-            return bool(audit.repetitions) and _have_one_cpu_type(audit)
+            is_alive = all(r.is_complete or (r.task and r.task.role) for r in audit.repetitions)
+            return is_alive and _have_one_cpu_type(audit)
         if not audit.needs_equal_bits or self._context.model.engine == "native":
             return True
         has_worker = self._runner.find_distance(audit, next(iter(audit.producers))) is not None
@@ -334,14 +331,13 @@ class Auditor:
 
     def _handle_match(self, audit: Audit) -> None:
         step = self._step.step_id.step
-        workers = [*audit.producers, *(r.worker for r in audit.repetitions if r.worker)]
+        workers = [*audit.producers, *(w for r in audit.repetitions for w in r.workers)]
         if audit.failure:
             if not audit.assignment.is_rejected:
                 message = f"step {step}, {audit.failure} ({_describe_workers(workers)})"
                 self._on_divergence(audit.assignment, message)
             return
-        distances = (get_distance(r.worker, p) for r in audit.repetitions for p in audit.producers)
-        self._step.record_event("audit_match", workers[-1], distance=max(distances).name.lower())
+        self._step.record_event("audit_match", workers[-1])
         terms = (r.terms.items() for r in audit.repetitions)
         if any(index and term.checksum for items in terms for index, term in items):
             self._hosts.add_match(workers, step)
@@ -353,7 +349,7 @@ class Auditor:
             self._remove_audit(audit)
 
     def _handle_mismatch(self, audit: Audit, repetition: Repetition) -> None:
-        step, worker = self._step.step_id.step, repetition.worker
+        step, workers = self._step.step_id.step, repetition.workers
         if not audit.terms.are_tokens_intact():
             self._pool.on_peer_fault(f"the tokens of step {step} have changed in the pool")
             return
@@ -362,7 +358,8 @@ class Auditor:
             producers = audit.terms.list_producers(repetition.differing_index, audit.indices)
         is_first = audit.first_mismatch is None
         # A custom model may be irreproducible, and so may a machine with unequal cores.
-        is_proof = worker and self._context.model.family != "custom" and worker.has_equal_cores
+        is_custom = self._context.model.family == "custom"
+        is_proof = workers and not is_custom and all(worker.has_equal_cores for worker in workers)
         needs_second = is_first and not (is_proof or audit.failure or audit.cause == "quarantine")
         if needs_second:
             self._hosts.require_verification(producers)
@@ -370,38 +367,35 @@ class Auditor:
                 return
         if is_first:
             self._step.record_event("audit_mismatch", producers[0])
-            names = _describe_workers([*producers, worker])
+            names = _describe_workers(producers + workers) + " and another lab" * (not workers)
             logger.warning("step %d: the results of %s differ", step, names)
         if needs_second:
             self._runner.stop_repetitions(audit, audit.repetitions)
             audit.first_mismatch, audit.remote_deadline = repetition, None
-            audit.machine_id = worker.machine_id if worker else None
+            audit.machine_id = workers[0].machine_id if workers else None
             return
         self._remove_audit(audit)
         reason = f"computed a result of step {step} that differs from another"
-        if worker and audit.cause == "quarantine":
-            if self._can_test_worker(producers, worker):
-                self._hosts.exclude_host(worker, f"{reason} host's, while in quarantine")
-        elif audit.failure or (worker and not repetition.is_finite):
+        if audit.cause == "quarantine":
+            if self._can_test_worker(producers, workers[0]):
+                self._hosts.exclude_host(workers[0], f"{reason} host's, while in quarantine")
+        elif audit.failure or (workers and not repetition.is_finite):
             reason = f"computed a gradient of step {step} that is not finite, unlike another worker"
-            failed = producers if audit.failure or not worker else [worker]
-            self._hosts.quarantine_hosts(failed, reason)
+            self._hosts.quarantine_hosts(producers if audit.failure else workers, reason)
         else:
-            self._hosts.quarantine_hosts(
-                [*producers, *filter(None, [worker])], f"{reason} worker's"
-            )
+            self._hosts.quarantine_hosts(producers + workers, f"{reason} worker's")
 
     def _conclude_second_repetition(self, audit: Audit, first: Repetition) -> None:
         """A mismatch counts only if it is reproducible. Another lab's counts if none refutes it."""
         second = next((r for r in audit.repetitions if r.is_complete), None)
-        has_remote = any(not repetition.attempt for repetition in audit.repetitions)
-        is_unanswered = not (first.attempt or has_remote or audit.remote_deadline is None)
+        has_remote = any(not repetition.task for repetition in audit.repetitions)
+        is_unanswered = not (first.task or has_remote or audit.remote_deadline is None)
         if is_unanswered or (second and _list_checksums(second) == _list_checksums(first)):
             self._handle_mismatch(audit, first)
         elif second and audit.terms.is_complete:
             logger.warning("step %d: two repetitions differ too", self._step.step_id.step)
             self._handle_match(audit)
-        elif first.worker and self._runner.find_distance(audit, first.worker) is None:
+        elif first.task and self._runner.find_distance(audit, first.workers[0]) is None:
             self._remove_audit(audit)
 
 
@@ -421,6 +415,6 @@ def _list_checksums(repetition: Repetition) -> list[int]:
     return [term.checksum for _, term in sorted(repetition.terms.items())]
 
 
-def _describe_workers(workers: Collection[Worker | None]) -> str:
-    names = (f"worker {w.name} on {w.host.name}" if w else "another lab" for w in workers)
+def _describe_workers(workers: Collection[Worker]) -> str:
+    names = (f"worker {w.name} on {w.host.name}" for w in workers)
     return " and ".join(dict.fromkeys(names))

@@ -1,6 +1,7 @@
 """Computes shards again, on a worker that is as independent of their producers as possible."""
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -33,9 +34,8 @@ class Distance(IntEnum):
     INDEPENDENT = 3
 
 
-def get_distance(worker: Worker | None, producer: Worker) -> Distance:
-    """None stands for a worker of another lab."""
-    if worker is None or is_independent(worker, producer):
+def get_distance(worker: Worker, producer: Worker) -> Distance:
+    if is_independent(worker, producer):
         return Distance.INDEPENDENT
     if worker.machine_id != producer.machine_id:
         return Distance.OTHER_MACHINE
@@ -46,10 +46,12 @@ def get_distance(worker: Worker | None, producer: Worker) -> Distance:
 class Repetition:
     """Chunk sets are bit masks of gradient indices."""
 
-    attempt: Attempt | None
+    task: Task | None
     """None if another lab computes it."""
     is_trusted: bool = True
     """False on a quarantined host, whose results confirm nothing."""
+    attempts: dict[Attempt, None] = field(default_factory=dict)
+    """Those that have returned a term or a failure."""
     terms: dict[int, RepeatedTerm] = field(default_factory=dict)
     chunks: int = 0
     compared_chunks: int = 0
@@ -59,8 +61,9 @@ class Repetition:
     is_complete: bool = False
 
     @property
-    def worker(self) -> Worker | None:
-        return self.attempt.worker if self.attempt else None
+    def workers(self) -> list[Worker]:
+        """Those that may have affected the result."""
+        return list(dict.fromkeys(w for attempt in self.attempts for w in attempt.lineage))
 
     def add_term(self, gradient_index: int, term: RepeatedTerm) -> None:
         self.terms[gradient_index] = term
@@ -80,7 +83,6 @@ class RepetitionJob:
     """Only a worker of the producers' CPU type may repeat it."""
     machine_id: str | None = None
     """If set, the next repetition must be on that machine."""
-    is_overdue: bool = False
     repetitions: list[Repetition] = field(default_factory=list)
 
     def accepts_worker(self, worker: Worker) -> bool:
@@ -91,7 +93,7 @@ class RepetitionJob:
 
 
 class RepetitionRunner:
-    """Belongs to one step. A repetition has one attempt, and ends with it."""
+    """Belongs to one step. A repetition is a task whose attempts this class starts."""
 
     def __init__(
         self,
@@ -109,6 +111,9 @@ class RepetitionRunner:
         self._rotation = rotation
         self._running: dict[Task, Repetition] = {}
         self._progress_at = -math.inf
+        self._has_timed_out = False
+        self._loss_counts: Counter[str] = Counter()
+        """By machine id: the attempts that have ended without their last result."""
         self._candidates: list[Worker] = []
         """Each machine's two oldest trusted workers, which stand for its others."""
 
@@ -130,49 +135,54 @@ class RepetitionRunner:
         workers = filter(job.accepts_worker, self._candidates)
         return max((get_distance(worker, producer) for worker in workers), default=None)
 
-    def list_unchecked(self, job: RepetitionJob, needs_complete: bool = False) -> list[Worker]:
-        """Return the producers that have no repetition at their greatest distance."""
-        workers = [r.worker for r in job.repetitions if r.is_complete or not needs_complete]
+    def list_unchecked(self, job: RepetitionJob) -> list[Worker]:
+        """Return the producers that have no complete repetition at their greatest distance."""
+        results = [r.workers for r in job.repetitions if r.is_complete]
         return [
             producer
             for producer in job.producers
-            if not any(self._can_check(job, worker, producer) for worker in workers)
+            if not any(all(self._can_check(job, w, producer) for w in ws) for ws in results)
         ]
 
-    def remove_lost_repetitions(self, job: RepetitionJob) -> None:
-        for repetition in list(job.repetitions):
-            if attempt := repetition.attempt:
-                is_distrusted = repetition.is_trusted != self._manager.is_trusted(attempt.worker)
-                if is_distrusted or not (repetition.is_complete or attempt.task.role):
-                    self.stop_repetitions(job, [repetition])
+    def remove_untrusted_repetitions(self, job: RepetitionJob) -> None:
+        for repetition in [r for r in job.repetitions if r.task and r.is_trusted]:
+            attempts = repetition.task.assignment.attempts if repetition.task else ()
+            if not all(self._manager.is_trusted(attempt.worker) for attempt in attempts):
+                self.stop_repetitions(job, [repetition])
 
-    def start_next_repetition(
-        self, job: RepetitionJob, idle: list[Worker], is_awaited: bool
-    ) -> None:
-        """Start one on a worker of `idle` if `job` needs it, and remove that worker from `idle`."""
+    def start_next_attempt(self, job: RepetitionJob, idle: list[Worker], is_awaited: bool) -> None:
+        """Start, resume or move a repetition of `job`, on a worker that it takes from `idle`."""
         shard_s = self._estimator.median_shard_s or math.inf
         timeout_s = RESTART_TIMEOUT_S + _TIMEOUT_TASK_COUNT * shard_s * len(job.indices)
         waited_s = self._context.get_time() - max(job.created_at, self._progress_at)
-        attempts = [r.attempt for r in job.repetitions if r.attempt and not r.is_complete]
-        job.is_overdue |= is_awaited and not attempts and waited_s > timeout_s
-        for attempt in attempts:
-            attempt.task.is_awaited = is_awaited
-        late = [a for a in attempts if is_awaited and self._estimator.is_impaired(a)]
-        if not idle or (attempts and not late):
+        pending = next((r for r in job.repetitions if not r.is_complete), None)
+        task = pending.task if pending else None
+        attempt = task.role if task else None
+        if task:
+            task.is_awaited = is_awaited
+        if attempt and not (is_awaited and self._estimator.is_impaired(attempt)):
             return
-        producers = self.list_unchecked(job, needs_complete=True)
-        if job.repetitions and not (producers or late):
+        producers = self.list_unchecked(job)
+        if job.repetitions and not (producers or pending):
             return
+        self._has_timed_out |= is_awaited and waited_s > timeout_s
         workers = [
             worker
             for worker in filter(job.accepts_worker, idle)
             if all(self._can_check(job, worker, producer) for producer in producers[:1])
         ]
         worker = self.choose_worker(workers, producers)
-        if worker and all(self._is_slower_than_restart(attempt, worker) for attempt in late):
-            self.stop_repetitions(job, [self._running[attempt.task] for attempt in late])
+        if not worker or (attempt and not self._is_slower_than_restart(attempt, worker)):
+            return
+        idle.remove(worker)
+        if not (pending and task):
             self.start_repetition(job, worker, is_awaited)
-            idle.remove(worker)
+            return
+        if attempt:
+            self._scheduler.fail_attempt(attempt)
+        self._loss_counts[task.assignment.attempts[-1].worker.machine_id] += 1
+        task.restrict_chunks(~pending.chunks)
+        self._scheduler.start_attempt(task, worker)
 
     def start_repetition(self, job: RepetitionJob, worker: Worker, is_awaited: bool) -> None:
         """It has an assignment of its own, so that it can outlast that of `job`."""
@@ -183,7 +193,7 @@ class RepetitionRunner:
         task.is_audit, task.is_awaited = True, is_awaited
         self._scheduler.audit_tasks.append(task)
         self._scheduler.start_attempt(task, worker)
-        self._running[task] = Repetition(task.role, self._manager.is_trusted(worker))
+        self._running[task] = Repetition(task, self._manager.is_trusted(worker))
         job.repetitions.append(self._running[task])
         self._rotation.add_participant(worker)
 
@@ -199,15 +209,17 @@ class RepetitionRunner:
             repetition = self._running.get(attempt.task) if attempt else None
             if attempt and repetition and attempt.worker is worker and attempt.chunks >> index & 1:
                 repetition.add_term(index, RepeatedTerm(checksum, norm))
-                if repetition.chunks == attempt.chunks:
+                repetition.attempts[attempt] = None
+                if repetition.chunks == attempt.task.assignment.gradient_indices:
                     attempt.task.restrict_chunks(0)
                     self._finish_repetition(repetition)
                 return repetition.is_complete
         return False
 
-    def handle_range_error(self, task: Task) -> None:
-        self._running[task].is_finite = False
-        self._finish_repetition(self._running[task])
+    def handle_range_error(self, attempt: Attempt) -> None:
+        repetition = self._running[attempt.task]
+        repetition.is_finite, repetition.attempts = False, {attempt: None}
+        self._finish_repetition(repetition)
 
     def choose_worker(
         self, workers: Iterable[Worker], producers: Collection[Worker]
@@ -220,6 +232,7 @@ class RepetitionRunner:
             is_slow = estimator.is_throttled(worker) or estimator.get_link_delay_s(worker) > 0
             attempt_count = len(estimator.get_remaining_works(worker.cpu_set))
             return (
+                self._has_timed_out * self._loss_counts[worker.machine_id],
                 -min((get_distance(worker, producer) for producer in producers), default=0),
                 is_slow or estimator.estimate_shard_s(worker) > max_shard_s,
                 attempt_count >= worker.cpu_set.core_count,
@@ -228,9 +241,9 @@ class RepetitionRunner:
 
         return min(workers, key=get_priority, default=None)
 
-    def _can_check(self, job: RepetitionJob, worker: Worker | None, producer: Worker) -> bool:
+    def _can_check(self, job: RepetitionJob, worker: Worker, producer: Worker) -> bool:
         distance = get_distance(worker, producer)
-        if job.is_overdue or distance is Distance.INDEPENDENT:
+        if self._has_timed_out or distance is Distance.INDEPENDENT:
             return True
         return distance >= (self.find_distance(job, producer) or Distance.SAME_WORKER)
 
@@ -246,6 +259,6 @@ class RepetitionRunner:
         self._remove_task(repetition)
 
     def _remove_task(self, repetition: Repetition) -> None:
-        if repetition.attempt and self._running.pop(task := repetition.attempt.task, None):
+        if (task := repetition.task) and self._running.pop(task, None):
             self._usage.close_assignment(task.assignment, self._scheduler)
             self._scheduler.remove_task(task)

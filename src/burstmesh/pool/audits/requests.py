@@ -55,16 +55,16 @@ class RepetitionRequests:
         due = (jobs for key, jobs in self.pending.items() if (key in self._required) == is_awaited)
         for job in [job for jobs in due for job in jobs]:
             if not any(repetition.is_complete for repetition in job.repetitions):
-                self._runner.start_next_repetition(job, idle, is_awaited)
+                self._runner.start_next_attempt(job, idle, is_awaited)
 
     def deliver_results(self) -> None:
         for indices, jobs in list(self.pending.items()):
             for job in jobs:
-                self._runner.remove_lost_repetitions(job)
+                self._runner.remove_untrusted_repetitions(job)
             parts = [r for job in jobs for r in job.repetitions if r.is_complete]
             if len(parts) < len(jobs) or not self.pending.pop(indices, None):
                 continue
-            for attempt in filter(None, (part.attempt for part in parts)):
+            for attempt in [attempt for part in parts for attempt in part.attempts]:
                 self._deliveries.add_attempt(attempt)
             result = tuple(
                 RepeatedTerm(

@@ -58,7 +58,7 @@ class AssignmentTerms:
     def add_checksums(self, gradient_indices: list[int], indices: range) -> dict[int, int]:
         """Return the checksum of each chunk's sum over `indices`, by gradient index.
 
-        It omits the chunks that an attempt with more shards has produced, before its task was split.
+        It omits the chunks that an attempt with more shards produced before its task was split.
         """
         start, stop = (
             index - self.assignment.indices.start for index in (indices.start, indices.stop)

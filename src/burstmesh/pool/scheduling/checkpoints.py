@@ -88,7 +88,11 @@ def assign_holders(
     }
     queue = _HolderQueue(candidates, loads, running)
     for task in tasks:
-        if not task.role or task.role.state == "finished" or task.is_audit:
+        if (
+            not task.role
+            or task.role.state == "finished"
+            or (task.is_audit and not task.lost_workers)
+        ):
             continue
         worker, holder = task.role.worker, None
         if not (saves_every_boundary(task) or topology.is_direct(worker)):

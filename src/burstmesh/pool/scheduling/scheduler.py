@@ -17,7 +17,7 @@ class Scheduler:
         self.step = step
         self.assignments: list[Assignment] = []
         self.audit_tasks: list[Task] = []
-        """`RepetitionRunner` starts them, and each has only one attempt."""
+        """`RepetitionRunner` starts their attempts."""
         self.reserved_worker: Worker | None = None
         """An idle one that the dispatcher leaves for a sample."""
         self.attempts: dict[int, Attempt] = {}

@@ -8,9 +8,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.directory.host_evidence import (
-    EVIDENCE_FILE_NAME,
-    open_evidence,
+from burstmesh.directory.fault_record_file import (
+    FAULT_RECORDS_FILE_NAME,
+    open_fault_records,
     readmit_host,
 )
 from burstmesh.errors import InputError
@@ -26,8 +26,8 @@ HEALTHY_HOSTS = [Host("first", "boot-2"), Host("second", "boot-3")]
 
 
 def start_pool(directory, hosts, audit_fraction=0.0, shard_count=3):
-    storage = open_evidence(directory, lambda *job: disk.submit(*job))
-    simulated = PilotPool(shard_count, [], audit_fraction=audit_fraction, evidence_storage=storage)
+    storage = open_fault_records(directory, lambda *job: disk.submit(*job))
+    simulated = PilotPool(shard_count, [], audit_fraction=audit_fraction, fault_record_storage=storage)
     disk = DiskQueue(simulated.process, lambda: None)
     for host in hosts:
         machine = simulated.add_machine(1, host)
@@ -77,7 +77,7 @@ def test_a_suspect_host_does_not_confirm_itself_after_a_restart(tmp_path):
 
 @pytest.mark.parametrize("is_suspect_faulty", [False, True])
 def test_the_exclusions_and_suspects_of_an_earlier_version_apply(tmp_path, is_suspect_faulty):
-    shutil.copy(Path(__file__).with_name("hosts-123f9b9.json"), tmp_path / EVIDENCE_FILE_NAME)
+    shutil.copy(Path(__file__).with_name("hosts-123f9b9.json"), tmp_path / FAULT_RECORDS_FILE_NAME)
     hosts = [
         Host("excluded", "boot-d", True),
         Host("suspect-1", "boot-b"),
@@ -102,7 +102,7 @@ def test_a_running_pool_readmits_a_host(tmp_path):
     simulated.pool.readmit_host("faulty")
     simulated.add_machine(1, FAULTY_HOST)
     simulated.run_step()
-    assert not open_evidence(tmp_path, None).initial.exclusions
+    assert not open_fault_records(tmp_path, None).initial.exclusions
 
 
 def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
@@ -118,19 +118,19 @@ def test_restarts_do_not_postpone_the_audit_of_a_host(tmp_path):
 
 def test_a_failed_write_is_repeated_and_no_sum_is_delivered_before_it(tmp_path):
     simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS], 1)
-    (tmp_path / EVIDENCE_FILE_NAME).mkdir()  # No file can replace a directory.
+    (tmp_path / FAULT_RECORDS_FILE_NAME).mkdir()  # No file can replace a directory.
     simulated.start_step()
     simulated.advance_time(20 * SHARD_S)
     assert simulated.get_excluded_hosts() == ["faulty"] and not simulated.sums
     assert "not saved yet" in simulated.pool.get_status().waiting_for
-    (tmp_path / EVIDENCE_FILE_NAME).rmdir()
+    (tmp_path / FAULT_RECORDS_FILE_NAME).rmdir()
     simulated.finish_step()
-    assert [e.host for e in open_evidence(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
+    assert [e.host for e in open_fault_records(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
 
 
 @pytest.mark.parametrize("content", [b"", b'{"exclusions": 1}', b"\xff"])
 def test_a_damaged_file_makes_every_host_suspect(tmp_path, content):
-    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(content)
+    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(content)
     simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS])
     simulated.run_step()
     assert simulated.get_excluded_hosts() == ["faulty"]
@@ -138,7 +138,7 @@ def test_a_damaged_file_makes_every_host_suspect(tmp_path, content):
 
 def test_an_excluded_host_does_not_confirm_itself_after_damage_to_the_evidence(tmp_path):
     exclude_faulty_host(tmp_path)
-    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(b"")
     simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.start_step()
     assert "unreadable hosts.json" in simulated.pool.get_status().suspect_hosts["faulty"]
@@ -147,7 +147,7 @@ def test_an_excluded_host_does_not_confirm_itself_after_damage_to_the_evidence(t
 
 
 def test_after_damage_a_healthy_host_needs_one_audit_and_a_later_host_is_suspect(tmp_path):
-    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(b"")
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], shard_count=1)
     for _ in range(3):
         simulated.run_step()
@@ -159,7 +159,7 @@ def test_after_damage_a_healthy_host_needs_one_audit_and_a_later_host_is_suspect
 
 
 def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted(tmp_path):
-    (tmp_path / EVIDENCE_FILE_NAME).write_bytes(b"")
+    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(b"")
     readmit_host(tmp_path, None)
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1])
     add_earlier_norms(simulated.pool)
@@ -169,9 +169,9 @@ def test_a_pools_only_host_computes_again_once_the_unlisted_hosts_are_readmitted
 
 def test_a_transient_read_error_loses_no_exclusion(tmp_path, monkeypatch):
     exclude_faulty_host(tmp_path)
-    content = (tmp_path / EVIDENCE_FILE_NAME).read_bytes()
+    content = (tmp_path / FAULT_RECORDS_FILE_NAME).read_bytes()
     monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=[OSError(errno.EIO, "EIO"), content]))
-    assert [e.host for e in open_evidence(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
+    assert [e.host for e in open_fault_records(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
 
 
 def test_excluded_host_with_a_new_name_and_boot_id_delivers_no_wrong_sum(tmp_path):

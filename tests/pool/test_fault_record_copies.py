@@ -5,22 +5,22 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.directory.host_evidence import (
-    EVIDENCE_FILE_NAME,
-    copy_latest_evidence,
-    open_evidence,
+from burstmesh.directory.fault_record_file import (
+    FAULT_RECORDS_FILE_NAME,
+    copy_fault_records,
+    open_fault_records,
     readmit_host,
 )
-from burstmesh.pool.evidence import EvidenceLedger, Exclusion, Suspicion
+from burstmesh.pool.fault_records import FaultLedger, FaultRecord, FaultRecord
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
 
-SUSPICION = Suspicion(Host("suspect"), "differed")
+SUSPICION = FaultRecord(Host("suspect"), "differed")
 
 
 def create_exclusion(name):
-    return Exclusion(Host(name), "failed", frozenset([(name, "")]))
+    return FaultRecord(Host(name), "failed", frozenset([(name, "")]))
 
 
 class EvidenceFiles:
@@ -33,7 +33,7 @@ class EvidenceFiles:
             write()
             on_saved()
 
-        return open_evidence(self.directory, submit_write, lambda: self.copy_directory, *write_copy)
+        return open_fault_records(self.directory, submit_write, lambda: self.copy_directory, *write_copy)
 
     def save_evidence(self, *write_copy, **changes):
         storage = self.open_storage(*write_copy)
@@ -47,10 +47,10 @@ class EvidenceFiles:
 
     def create_backup(self):
         self.save_evidence()
-        shutil.copy(self.directory / EVIDENCE_FILE_NAME, self._backup)
+        shutil.copy(self.directory / FAULT_RECORDS_FILE_NAME, self._backup)
 
     def restore_backup(self):
-        shutil.copy(self._backup, self.directory / EVIDENCE_FILE_NAME)
+        shutil.copy(self._backup, self.directory / FAULT_RECORDS_FILE_NAME)
 
 
 @pytest.fixture
@@ -85,7 +85,7 @@ def test_a_restored_readmission_does_not_end_a_later_exclusion(files):
 
 
 def test_a_backup_from_before_a_readmission_does_not_exclude_the_host_again(files):
-    EvidenceLedger(None, files.open_storage(), list, list).add_exclusion(create_exclusion("first"))
+    FaultLedger(None, files.open_storage(), list, list).add_exclusion(create_exclusion("first"))
     files.create_backup()
     readmit_host(files.directory, "first", files.copy_directory)
     files.restore_backup()
@@ -93,7 +93,7 @@ def test_a_backup_from_before_a_readmission_does_not_exclude_the_host_again(file
 
 
 def test_a_late_copy_of_a_readmission_does_not_end_a_new_equal_exclusion():
-    original, restored = (EvidenceLedger(None, None, list, list) for _ in range(2))
+    original, restored = (FaultLedger(None, None, list, list) for _ in range(2))
     for ledger in (original, restored):
         ledger.add_exclusion(create_exclusion("first"))
     original.readmit_host("first")
@@ -114,35 +114,35 @@ def test_a_readmission_keeps_the_copy_of_other_exclusions(files):
 
 def test_a_pool_without_workers_saves_what_a_restored_file_lacks(files):
     files.create_backup()
-    files.save_evidence(exclusions=(create_exclusion("first"),), suspicions=(SUSPICION,))
+    files.save_evidence(exclusions=(create_exclusion("first"),), quarantines=(SUSPICION,))
     files.restore_backup()
-    PilotPool(1, [], evidence_storage=files.open_storage()).advance_time(SHARD_S)
-    saved = open_evidence(files.directory, None).initial
+    PilotPool(1, [], fault_record_storage=files.open_storage()).advance_time(SHARD_S)
+    saved = open_fault_records(files.directory, None).initial
     assert (saved.exclusions, saved.suspicions) == ((create_exclusion("first"),), (SUSPICION,))
 
 
 def test_a_start_writes_a_missing_copy(files):
     files.create_backup()
     files.exclude_hosts("first")
-    (files.copy_directory / EVIDENCE_FILE_NAME).unlink()
+    (files.copy_directory / FAULT_RECORDS_FILE_NAME).unlink()
     files.open_storage()
     files.restore_backup()
     assert files.list_excluded() == ["first"]
 
 
 def test_an_outdated_copy_restores_no_cleared_suspicion(files):
-    files.save_evidence(suspicions=(SUSPICION,))
-    files.save_evidence(lambda name, write: None, suspicions=())
-    assert b"suspect" in (files.copy_directory / EVIDENCE_FILE_NAME).read_bytes()
+    files.save_evidence(quarantines=(SUSPICION,))
+    files.save_evidence(lambda name, write: None, quarantines=())
+    assert b"suspect" in (files.copy_directory / FAULT_RECORDS_FILE_NAME).read_bytes()
     assert not files.open_storage().initial.suspicions
 
 
 def test_a_backup_without_the_file_readmits_no_host(files):
     """It is from before the first audit, or from an earlier release."""
     files.exclude_hosts("first", "second")
-    (files.directory / EVIDENCE_FILE_NAME).unlink()
-    copy_latest_evidence(files.directory, files.directory / "fork", files.copy_directory)
-    assert len(open_evidence(files.directory / "fork", None).initial.exclusions) == 2
+    (files.directory / FAULT_RECORDS_FILE_NAME).unlink()
+    copy_fault_records(files.directory, files.directory / "fork", files.copy_directory)
+    assert len(open_fault_records(files.directory / "fork", None).initial.exclusions) == 2
     assert files.list_excluded() == ["first", "second"]
     readmit_host(files.directory, "first", files.copy_directory)
     assert files.list_excluded() == ["second"]
