@@ -1,4 +1,4 @@
-"""Expected failures for open bugs of starting pilots and of forks."""
+"""Expected failures for open bugs of forks."""
 
 import contextlib
 from unittest.mock import Mock
@@ -12,7 +12,6 @@ from burstmesh.peer import worker_access
 from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.reference import trainer
 from tests.peer.test_amended_sources import format_mixture, write_tokens
-from tests.pool.test_starting_pilots import LOCAL_WORKER_ID, create_pool, start_local_worker
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 from tests.support.runs import append_text, list_checksums, write_run
@@ -30,20 +29,6 @@ def add_source(run_path, from_step):
     return source_path
 
 
-@mark_open_bug("only the first pilot's connection starts the wait, even if that pilot is local")
-def test_peer_machine_waits_for_a_remote_pilot_that_connects_late(monkeypatch):
-    monkeypatch.setattr(worker_access, "create_host_plan", Mock())
-    simulated, server = create_pool(pilot_count=1)
-    simulated.corruptions[simulated.add_local_workers(0)] = flip_low_bit
-    start_local_worker(simulated, LOCAL_WORKER_ID)
-    simulated.advance_time(RESTART_TIMEOUT_S + 1)
-    server.handle_open(Mock())
-    simulated.pool.manager.expect_external_worker()  # As in each `WorkerAccess.update_pilots`.
-    simulated.start_step()
-    simulated.advance_time(2.5 * SHARD_S)
-    simulated.add_machine(1)
-    simulated.wait_until(lambda: simulated.sums or simulated.counters["audit_mismatch"])
-    assert simulated.counters["audit_mismatch"] and not simulated.sums
 
 
 @mark_open_bug("`local` removes the `# source-digest` comments before the fork's first step")

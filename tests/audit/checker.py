@@ -17,7 +17,7 @@ CORE_TOLERANCE = 1.15
 """The kernel counts in ticks, and under an rlimit the workers' event threads are not limited."""
 MIN_HELPER_CPU_S = 0.2
 """Of one worker's helper threads. Unlike its number of busy cores, no other load reduces it."""
-VERDICT = re.compile(r"on host (\S+) .*; (?:excluding|ending) the |this machine is faulty")
+EXCLUSION = re.compile(r"excluding host (\S+): |this machine is faulty")
 PACKAGE_FRAME = re.compile(r'  File ".*/burstmesh/(\w+/)*\w+\.py"')
 ENTRY_FRAME = re.compile(r'/burstmesh/(cli/)?(__init__|__main__|main)\.py", line \d+, in <module>')
 """These modules load before `main` can install its SIGINT handler."""
@@ -96,7 +96,7 @@ def find_violations(events: list[dict]) -> Iterator[str]:
                 yield "no attempt's thread count changed"
             case {"kind": "crash" | "timeout"}:
                 yield f"{prefix} {event}"
-    yield from find_false_accusations(events)
+    yield from find_false_exclusions(events)
     yield from find_lost_steps(events)
     yield from find_tracebacks(events)
     yield from find_excess_files(events)
@@ -113,13 +113,13 @@ def find_violations(events: list[dict]) -> Iterator[str]:
         yield "the history lacks final logs"
 
 
-def find_false_accusations(events: list[dict]) -> Iterator[str]:
+def find_false_exclusions(events: list[dict]) -> Iterator[str]:
     """Only a machine whose bits the driver flips may be found faulty, or the host "faulty"."""
     is_suspect = {"faulty": True}
     for event in events:
         if event["kind"] == "suspect":
             is_suspect[event["name"]] = event["is_suspect"]
-        match = VERDICT.search(event.get("line", ""))
+        match = EXCLUSION.search(event.get("line", ""))
         if match and not is_suspect.get(match[1] or event["name"]):
             yield f"at {event['time']} s: a healthy machine was found faulty: {event}"
 

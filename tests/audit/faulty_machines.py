@@ -48,9 +48,9 @@ async def request_flip(mesh: Mesh, host: str, target: str) -> None:
 async def flip_shared_weights(mesh: Mesh, host: str) -> None:
     """Flip bits in the segments that the host's processes have created, until it is found."""
 
-    async def count_verdicts() -> int:
+    async def count_detections() -> int:
         if host not in NAMES:
-            return (await mesh.fetch_pool_events("e"))["faulty_worker"]
+            return (await mesh.fetch_pool_events("e"))["checksum_mismatch"]
         members = (await mesh.fetch_status(host)).get("members", [])
         return sum(member["fault_count"] for member in members if member["name"] == host)
 
@@ -64,9 +64,9 @@ async def flip_shared_weights(mesh: Mesh, host: str) -> None:
         for path in segments.values():
             if flip_file_bit(mesh, path):
                 mesh.record_event("fault", fault="flip_shared_weights", names=host)
-        return await count_verdicts() > 0
+        return await count_detections() > 0
 
-    await mesh.wait_until(f"a verdict on the weights of {host}", flip_segments)
+    await mesh.wait_until(f"the detection of the changed weights of {host}", flip_segments)
 
 
 def flip_file_bit(mesh: Mesh, path: Path) -> bool:
@@ -110,7 +110,7 @@ async def flip_in_peer(mesh: Mesh, name: str, target: str) -> None:
 
 async def record_pool_events(mesh: Mesh, name: str) -> None:
     counts = await mesh.fetch_pool_events(name)
-    for event in ("checksum_mismatch", "faulty_worker", "resume", "retry_part"):
+    for event in ("checksum_mismatch", "quarantine", "resume", "retry_part"):
         mesh.record_event("path", path=event, count=counts[event])
 
 

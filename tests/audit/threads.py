@@ -143,7 +143,7 @@ async def fail_peers_and_workers(mesh: Mesh, names) -> None:
 
 
 async def readmit_host(mesh: ThreadedMesh, host: str) -> None:
-    """Restart `host` and the peer e. `readmit` exits with 2 if e has no evidence against it."""
+    """Restart `host` and the peer e. `readmit` exits with 2 if e has no record of it."""
     await asyncio.gather(mesh.stop_process(host), mesh.stop_process("e"))
     await mesh.run_command("readmit", "e", host, expected=(0, 2))
     await asyncio.gather(mesh.start_host(host), mesh.start_peer("e"))
@@ -152,13 +152,13 @@ async def readmit_host(mesh: ThreadedMesh, host: str) -> None:
 async def readmit_faulty_pilot(mesh: ThreadedMesh, _) -> None:
     """An exclusion outlasts a restart. After `readmit`, the peer must find the pilot again."""
 
-    async def has_verdict() -> bool:
-        return (await mesh.fetch_pool_events("e"))["faulty_worker"] > 0
+    async def has_exclusion() -> bool:
+        return (await mesh.fetch_pool_events("e"))["exclusion"] > 0
 
     await readmit_host(mesh, "faulty")
     await mesh.wait_for_step(mesh.reported_step)
-    await mesh.wait_until("the exclusion of the faulty pilot", has_verdict)
-    mesh.record_event("path", path="faulty_worker", count=1)
+    await mesh.wait_until("the exclusion of the faulty pilot", has_exclusion)
+    mesh.record_event("path", path="exclusion", count=1)
     await mesh.wait_for_step(mesh.reported_step + 1)
     await faults.inject_fault(mesh, faults.restart_peer, "e")
     await mesh.wait_for_step(mesh.reported_step)

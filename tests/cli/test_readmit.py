@@ -31,24 +31,24 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     first, second = (FaultRecord(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
-    suspicions = tuple(FaultRecord(Host(name), "differs") for name in "xz")
-    evidence = FaultRecords(exclusions=(first, second), quarantines=suspicions)
-    (directory / FAULT_RECORDS_FILE_NAME).write_bytes(msgspec.json.encode(evidence))
+    quarantines = tuple(FaultRecord(Host(name), "differs") for name in "xz")
+    records = FaultRecords(exclusions=(first, second), quarantines=quarantines)
+    (directory / FAULT_RECORDS_FILE_NAME).write_bytes(msgspec.json.encode(records))
     monkeypatch.setattr("burstmesh.peer.control.client.REQUEST_TIMEOUT_S", 0.2)
     with lock_directory(directory):
         assert run_command("readmit", directory, "x") == 2
     assert "is in use" in capsys.readouterr().err
-    assert open_fault_records(directory, None).initial == evidence
+    assert open_fault_records(directory, None).initial == records
     assert run_command("readmit", directory, "x") == 0
     expected = FaultRecords(
         exclusions=(second,),
-        quarantines=suspicions[1:],
-        readmissions=ANY,
+        quarantines=quarantines[1:],
+        readmission_events=ANY,
     )
     assert open_fault_records(directory, None).initial == expected
 
 
-def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
+def test_readmit_unlisted_ends_only_the_audits_after_a_damaged_file(
     tmp_path, run_command, capsys
 ):
     directory = tmp_path / "mesh/a"
@@ -60,10 +60,10 @@ def test_readmit_unlisted_ends_only_the_suspicion_from_a_damaged_file(
         assert "--unlisted" in capsys.readouterr().err
     assert path.read_bytes() == b"{"
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_fault_records(directory, None).initial == FaultRecords(readmissions=ANY, accusations=ANY)
+    assert open_fault_records(directory, None).initial == FaultRecords(readmission_events=ANY, exclusion_events=ANY)
     assert run_command("readmit", directory, "--unlisted") == 2
     exclusions = (FaultRecord(Host("x"), "failed", frozenset([("x", "")])),)
     path.write_bytes(msgspec.json.encode(FaultRecords(exclusions=exclusions, is_incomplete=True)))
     assert run_command("readmit", directory, "--unlisted") == 0
-    expected = FaultRecords(exclusions=exclusions, readmissions=ANY)
+    expected = FaultRecords(exclusions=exclusions, readmission_events=ANY)
     assert open_fault_records(directory, None).initial == expected

@@ -25,6 +25,8 @@ from burstmesh.launch import caps
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.model import factory_probe
 from burstmesh.model.engines import get_layout
+from burstmesh.model.engines import create_engine
+from burstmesh.peer.memory_use import estimate_worker_bytes
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.state_cache import StateCache
 from burstmesh.reference.trainer import run_reference
@@ -97,16 +99,11 @@ def test_a_small_model_needs_no_room_for_windows(peer_directory, monkeypatch):
         OpenedPeer(peer_directory, PeerOptions(workers=40))
 
 
-def test_a_small_models_limit_holds_the_activations_of_its_verifier(tmp_path, monkeypatch):
-    run_path = write_run(tmp_path, model={"family": "llama", "width": 64, "context_length": 16384})
-    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
-    sizing = OpenedPeer(directory := tmp_path / "mesh/a", PeerOptions(workers=4)).budget.sizing
-    memory = sizing.memory
-    assert memory.total_bytes - memory.reserved_bytes < memory_budget.MIN_WINDOW_BYTES // 2
-    limit_bytes = memory.total_bytes + 3 * memory.verifier_bytes  # Four workers, and no verifier.
-    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
-    with pytest.raises(InputError, match="for the peer and 4 local workers"):
-        OpenedPeer(directory, PeerOptions(workers=4))
+
+
+def get_worker_bytes(opened):
+    fields = (create_engine(opened.run), opened.memory_plan, len(opened.membership.members))
+    return estimate_worker_bytes(opened.run, *fields)
 
 
 def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypatch):
@@ -121,8 +118,9 @@ def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypa
     with pytest.raises(InputError, match="for the peer and 4 local workers") as refusal:
         OpenedPeer(peer_directory, PeerOptions(workers=4))
     limit_bytes = int(re.search(r"at least (\d+)MiB", str(refusal.value))[1]) << 20
-    sizing = OpenedPeer(peer_directory, PeerOptions(workers=4)).budget.sizing
-    assert sizing.budget_bytes + 4 * sizing.memory.verifier_bytes == limit_bytes
+    opened = OpenedPeer(peer_directory, PeerOptions(workers=4))
+    sizing = opened.budget.sizing
+    assert sizing.budget_bytes + 4 * get_worker_bytes(opened) == limit_bytes
     assert sizing.budget_bytes >= sizing.memory.min_budget_bytes
 
 
@@ -133,8 +131,8 @@ def test_the_peers_of_a_local_mesh_divide_one_limit(tmp_path, monkeypatch):
     used_bytes = 0
     for peer, worker_count in zip(mesh.peers, mesh.settings.worker_counts, strict=True):
         monkeypatch.setattr(os, "environ", {**os.environ, **peer.environment})
-        sizing = OpenedPeer(peer.directory, PeerOptions()).budget.sizing
-        used_bytes += sizing.budget_bytes + worker_count * sizing.memory.verifier_bytes
+        opened = OpenedPeer(peer.directory, PeerOptions())
+        used_bytes += opened.budget.sizing.budget_bytes + worker_count * get_worker_bytes(opened)
     assert 0 <= (6 << 30) - used_bytes < len(mesh.peers)
 
 

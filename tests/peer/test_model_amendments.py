@@ -80,13 +80,13 @@ def test_faulty_mesh_at_the_smallest_cap_equals_the_reference(tmp_path):
     assert np.load(tmp_path / "batch.npz")["loss_mask"].mean(axis=1).min() < 0.3
 
 
-def test_pilot_workers_and_verifier_are_replaced_for_another_model(tmp_path):
+def test_pilot_workers_are_replaced_for_another_model(tmp_path):
     path = write_run(tmp_path, model={"family": "llama"}, **RECIPE)
     with run_external_pool(path, pool_config=PoolConfig(audit_fraction=1)) as pool:
         pool.start_pilot("worker", "--workers", 2)
         wait_until(lambda: pool.get_step() == 9)
         status = pool.get_status()
-        assert status.counters["verification"] and status.counters["model_change"] == 2
+        assert status.counters["audit_match"] and status.counters["model_change"] == 2
         assert not (status.excluded_hosts or status.suspect_hosts)
 
 
@@ -101,12 +101,11 @@ def test_samples_continue_after_the_context_length_has_grown(tmp_path):
         amendments=amendments,
     )
     with run_external_pool(path, pool_config=PoolConfig(audit_fraction=0.9)) as pool:
-        pool.start_pilot("worker", "--workers", 1)
+        pool.start_pilot("worker", "--workers", 2)
         wait_until(lambda: pool.get_step() >= 3)
-        initial_count = pool.get_status().counters.get("verification", 0)
-        wait_until(lambda: pool.get_status().counters.get("verification", 0) > initial_count)
+        initial_count = pool.get_status().counters.get("audit_match", 0)
+        wait_until(lambda: pool.get_status().counters.get("audit_match", 0) > initial_count)
         assert "audit_mismatch" not in pool.get_status().counters
-        assert "the verifier has failed" not in pool.peer.read_output()
 
 
 def write_wide_run(directory):

@@ -37,7 +37,7 @@ def test_exclusion_outlasts_a_restore_until_the_operator_ends_it(tmp_path):
     run_cli("fork", peer.directory, "--step", 1, "--dir", tmp_path / "fork")
     assert open_fault_records(tmp_path / "fork", None).initial.exclusions
     assert is_excluded()
-    assert "lacks evidence against faulty" in peer.read_output()
+    assert "lacks the exclusion of faulty" in peer.read_output()
     run_cli("readmit", peer.directory, "faulty")
     assert not is_excluded()
     exclude_host_and_restore_backup()

@@ -15,15 +15,15 @@ def inject_fault(compute, is_canary_wrong=lambda _: True):
 
 
 @pytest.mark.parametrize("faulty_core", range(3))
-def test_a_host_with_one_faulty_core_is_excluded_before_any_task(faulty_core):
+def test_a_host_with_one_faulty_core_is_quarantined_before_any_task(faulty_core):
     simulated = PilotPool(4, [1])
     simulated.launcher.on_load = lambda worker: inject_fault(
         worker.compute, lambda index: index % 3 == faulty_core
     )
     faulty = simulated.add_machine(3)
-    assert simulated.get_excluded_hosts() == [faulty.name]
+    assert simulated.get_quarantined_hosts() == [faulty.name]
     simulated.run_step()
-    assert not simulated.list_workers(faulty)
+    assert simulated.get_excluded_hosts() == [faulty.name] and not simulated.list_workers(faulty)
 
 
 def test_a_later_fault_is_found_within_two_attempts_and_its_step_is_retracted():
@@ -32,7 +32,7 @@ def test_a_later_fault_is_found_within_two_attempts_and_its_step_is_retracted():
     inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
     simulated.run_step()
     assert simulated.counters["canary_mismatch"] == 1
-    assert simulated.get_excluded_hosts() == [simulated.machines[0].name]
+    assert simulated.get_quarantined_hosts() == [simulated.machines[0].name]
 
 
 @pytest.mark.parametrize("audit_fraction", [0, 0.005, 0.01])
@@ -49,7 +49,7 @@ def test_canaries_take_twice_the_audit_fraction_of_the_cpu_time(audit_fraction):
     assert simulated.pool.get_status().counters["canary"] == worker.report.canary_count > 0
 
 
-def test_a_peer_that_contradicts_its_own_answer_excludes_no_host(monkeypatch):
+def test_a_peer_that_contradicts_its_own_answer_quarantines_no_host(monkeypatch):
     call_indices = itertools.count()
 
     def compute_faulty_canary(seed, precision):
@@ -61,23 +61,18 @@ def test_a_peer_that_contradicts_its_own_answer_excludes_no_host(monkeypatch):
     simulated.failures.clear()
     simulated.start_worker(simulated.machines[0])
     simulated.run_step()
-    assert not simulated.counters["faulty_worker"]
+    assert not simulated.counters["quarantine"]
 
 
-def test_no_host_is_excluded_while_other_labs_dispute_the_peers_answer():
+def test_no_host_is_quarantined_while_other_labs_dispute_the_peers_answer():
     simulated = PilotPool(
         8, [1, 1], audit_fraction=0.01, plan={"max_shards": 1}
     )
     simulated.is_canary_disputed = lambda: True
     inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
-    simulated.start_step()
-    simulated.advance_time(10 * SHARD_S)
-    assert simulated.is_held and not simulated.get_excluded_hosts()
-    simulated.is_canary_disputed = lambda: False
-    simulated.wait_until(lambda: not simulated.is_held)
-    assert list(simulated.pool.get_status().suspect_hosts) == [simulated.machines[0].name]
-    assert not simulated.get_excluded_hosts()
-    simulated.finish_step()
+    simulated.run_unchecked_step()
+    assert simulated.counters["canary_mismatch"] and not simulated.counters["quarantine"]
+    assert not simulated.list_workers(simulated.machines[0])
 
 
 def test_the_answer_of_a_repeated_step_is_computed_again(monkeypatch):
@@ -91,13 +86,12 @@ def test_the_answer_of_a_repeated_step_is_computed_again(monkeypatch):
     assert answers == [(1, 0), (2, 1), (2, 2)]
 
 
-def test_the_only_host_is_excluded_after_its_second_miscomputation():
-    simulated = PilotPool(8, [2], audit_fraction=0.01, plan={"max_shards": 1})
-    first, second = simulated.list_workers(simulated.machines[0])
-    inject_fault(first.compute)
-    simulated.run_step()
-    assert simulated.counters["faulty_worker"] == 1 and not simulated.get_excluded_hosts()
-    inject_fault(second.compute)
+def test_a_hosts_second_failed_canary_excludes_it():
+    simulated = PilotPool(8, [])
+    simulated.launcher.on_load = lambda worker: inject_fault(worker.compute)
+    machine = simulated.add_machine(1)
+    assert simulated.get_quarantined_hosts() == [machine.name]
+    simulated.start_worker(machine)
     simulated.start_step()
-    simulated.wait_until(simulated.get_excluded_hosts)
+    assert simulated.get_excluded_hosts() == [machine.name]
     assert "excluded hosts: machine" in simulated.pool.get_status().waiting_for

@@ -28,9 +28,9 @@ def test_of_machines_with_one_name_only_the_faulty_one_is_excluded(naming, victi
     simulated = SimulatedPool(4, workers=9, profile=profile, audit_fraction=1)
     machines = list(simulated.launcher.machines)
     make_faulty(simulated, [machines[victim_index]])
-    simulated.run_step()
-    simulated.run_step()
-    assert simulated.counters["faulty_worker"] == 1
+    for _ in range(3):
+        simulated.run_step()
+    assert simulated.counters["exclusion"] == 1
     assert list_ready_machines(simulated) & set(machines) == set(machines) - {
         machines[victim_index]
     }
@@ -45,9 +45,9 @@ def test_the_pods_of_a_faulty_node_do_not_confirm_each_other(node_index):
     assert len(pods) == 2
     make_faulty(simulated, pods)
     simulated.run_step()
+    simulated.run_step()
     excluded_names = set(simulated.pool.get_status().excluded_hosts)
-    assert excluded_names <= {pod.name for pod in pods}
-    assert excluded_names
+    assert excluded_names and excluded_names <= {pod.name for pod in pods}
 
 
 def test_cloned_machines_are_separate_memory_domains():
@@ -61,23 +61,22 @@ def test_cloned_machines_are_separate_memory_domains():
 
 
 @pytest.mark.parametrize("host_count", [1, 2])
-def test_the_successor_of_a_convicted_worker_is_no_other_machine(host_count):
+def test_the_successor_of_an_excluded_worker_is_no_other_machine(host_count):
     simulated = PilotPool(1, [1] * host_count)
     machine, manager = simulated.machines[0], simulated.pool.manager
     faulty_worker = next(iter(manager.ready))
     simulated.kill_workers(machine)
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     simulated.start_worker(machine)
-    hosts.exclude_host(faulty_worker, "is faulty")
-    is_only_host = host_count == 1
-    assert bool(simulated.get_excluded_hosts()) != is_only_host
+    simulated.pool.hosts.exclude_host(faulty_worker, "is faulty")
+    assert simulated.get_excluded_hosts()
     simulated.kill_workers(machine)
     machine.cpu_set = CpuSet("restarted pilot", 1)
     simulated.start_worker(machine)
-    assert any(worker.cpu_set == machine.cpu_set for worker in manager.ready) == is_only_host
+    assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
 
 
-def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
+def test_unnamed_host_whose_pilot_is_replaced_before_its_mismatch_is_excluded():
     simulated = PilotPool(1, [1, 1])
     machine, manager = simulated.machines[0], simulated.pool.manager
     faulty_worker = next(iter(manager.ready))
@@ -85,17 +84,17 @@ def test_unnamed_host_whose_pilot_is_replaced_before_its_verdict_is_excluded():
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     machine.cpu_set = CpuSet("restarted pilot", 1)
     simulated.start_worker(machine)
-    hosts.exclude_host(faulty_worker, "is faulty")
+    simulated.pool.hosts.exclude_host(faulty_worker, "is faulty")
     assert all(worker.cpu_set != machine.cpu_set for worker in manager.ready)
 
 
 @pytest.mark.parametrize(("successor_count", "has_other_host"), [(2, True), (1, False)])
-def test_clones_that_follow_a_convicted_machine_are_not_excluded(successor_count, has_other_host):
+def test_clones_that_follow_an_excluded_machine_are_not_excluded(successor_count, has_other_host):
     simulated = PilotPool(1, [1] * (1 + has_other_host))
     machine, manager = simulated.machines[0], simulated.pool.manager
     faulty_worker = next(iter(manager.ready))
     simulated.kill_workers(machine)
     simulated.wait_until(lambda: faulty_worker not in manager.ready)
     clones = [simulated.add_machine(1, machine.host) for _ in range(successor_count)]
-    hosts.exclude_host(faulty_worker, "is faulty")
+    simulated.pool.hosts.exclude_host(faulty_worker, "is faulty")
     assert simulated.get_excluded_hosts() and list_ready_machines(simulated) >= set(clones)

@@ -11,19 +11,19 @@ from burstmesh.directory.fault_record_file import (
     open_fault_records,
     readmit_host,
 )
-from burstmesh.pool.fault_records import FaultLedger, FaultRecord, FaultRecord
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from burstmesh.transfer.messages import Host
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S
 
-SUSPICION = FaultRecord(Host("suspect"), "differed")
+QUARANTINE = FaultRecord(Host("quarantined"), "differed")
 
 
 def create_exclusion(name):
     return FaultRecord(Host(name), "failed", frozenset([(name, "")]))
 
 
-class EvidenceFiles:
+class RecordFiles:
     def __init__(self, root):
         self.directory, self.copy_directory, self._backup = root, root / "copy", root / "backup"
         self.copy_directory.mkdir()
@@ -35,18 +35,18 @@ class EvidenceFiles:
 
         return open_fault_records(self.directory, submit_write, lambda: self.copy_directory, *write_copy)
 
-    def save_evidence(self, *write_copy, **changes):
+    def save_records(self, *write_copy, **changes):
         storage = self.open_storage(*write_copy)
         storage.save(replace(storage.initial, **changes), lambda: None)
 
     def exclude_hosts(self, *names):
-        self.save_evidence(exclusions=tuple(map(create_exclusion, names)))
+        self.save_records(exclusions=tuple(map(create_exclusion, names)))
 
     def list_excluded(self):
         return [exclusion.host.name for exclusion in self.open_storage().initial.exclusions]
 
     def create_backup(self):
-        self.save_evidence()
+        self.save_records()
         shutil.copy(self.directory / FAULT_RECORDS_FILE_NAME, self._backup)
 
     def restore_backup(self):
@@ -55,7 +55,7 @@ class EvidenceFiles:
 
 @pytest.fixture
 def files(tmp_path):
-    return EvidenceFiles(tmp_path)
+    return RecordFiles(tmp_path)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -70,7 +70,7 @@ def test_a_readmission_without_access_to_the_copy_takes_effect(files, is_restore
 
 
 def test_a_readmission_of_unlisted_hosts_without_access_to_the_copy_takes_effect(files):
-    files.save_evidence(is_incomplete=True)
+    files.save_records(is_incomplete=True)
     readmit_host(files.directory, None)
     assert not files.open_storage().initial.is_incomplete
 
@@ -85,7 +85,8 @@ def test_a_restored_readmission_does_not_end_a_later_exclusion(files):
 
 
 def test_a_backup_from_before_a_readmission_does_not_exclude_the_host_again(files):
-    FaultLedger(None, files.open_storage(), list, list).add_exclusion(create_exclusion("first"))
+    storage = files.open_storage()
+    storage.save(storage.initial.add_exclusion(create_exclusion("first")), lambda: None)
     files.create_backup()
     readmit_host(files.directory, "first", files.copy_directory)
     files.restore_backup()
@@ -93,15 +94,11 @@ def test_a_backup_from_before_a_readmission_does_not_exclude_the_host_again(file
 
 
 def test_a_late_copy_of_a_readmission_does_not_end_a_new_equal_exclusion():
-    original, restored = (FaultLedger(None, None, list, list) for _ in range(2))
-    for ledger in (original, restored):
-        ledger.add_exclusion(create_exclusion("first"))
-    original.readmit_host("first")
-    restored.merge_copy(original.evidence)
-    assert restored.evidence.exclusions
-    restored.readmit_host("first")
-    restored.merge_copy(original.evidence)
-    assert not restored.evidence.exclusions
+    original, restored = (FaultRecords().add_exclusion(create_exclusion("first")) for _ in range(2))
+    original = original.readmit_host("first")
+    restored = restored.merge_copy(original)
+    assert restored.exclusions
+    assert not restored.readmit_host("first").merge_copy(original).exclusions
 
 
 def test_a_readmission_keeps_the_copy_of_other_exclusions(files):
@@ -114,11 +111,11 @@ def test_a_readmission_keeps_the_copy_of_other_exclusions(files):
 
 def test_a_pool_without_workers_saves_what_a_restored_file_lacks(files):
     files.create_backup()
-    files.save_evidence(exclusions=(create_exclusion("first"),), quarantines=(SUSPICION,))
+    files.exclude_hosts("first")
     files.restore_backup()
     PilotPool(1, [], fault_record_storage=files.open_storage()).advance_time(SHARD_S)
     saved = open_fault_records(files.directory, None).initial
-    assert (saved.exclusions, saved.suspicions) == ((create_exclusion("first"),), (SUSPICION,))
+    assert saved.exclusions == (create_exclusion("first"),)
 
 
 def test_a_start_writes_a_missing_copy(files):
@@ -130,11 +127,11 @@ def test_a_start_writes_a_missing_copy(files):
     assert files.list_excluded() == ["first"]
 
 
-def test_an_outdated_copy_restores_no_cleared_suspicion(files):
-    files.save_evidence(quarantines=(SUSPICION,))
-    files.save_evidence(lambda name, write: None, quarantines=())
-    assert b"suspect" in (files.copy_directory / FAULT_RECORDS_FILE_NAME).read_bytes()
-    assert not files.open_storage().initial.suspicions
+def test_an_outdated_copy_restores_no_ended_quarantine(files):
+    files.save_records(quarantines=(QUARANTINE,))
+    files.save_records(lambda name, write: None, quarantines=())
+    assert b"quarantined" in (files.copy_directory / FAULT_RECORDS_FILE_NAME).read_bytes()
+    assert not files.open_storage().initial.quarantines
 
 
 def test_a_backup_without_the_file_readmits_no_host(files):

@@ -1,4 +1,4 @@
-"""Real workers and a real verifier. The workers of one host negate their gradients."""
+"""Real workers. Those of one host negate their gradients."""
 
 import asyncio
 
@@ -22,7 +22,7 @@ if os.environ.get("BURSTMESH_HOST") == "host-0":
 
 @pytest.mark.parametrize(
     ("engine", "audit_fraction", "counter"),
-    [("native", 0, "canary_mismatch"), ("torch", 1, "verification")],
+    [("native", 0, "canary_mismatch"), ("torch", 1, "audit_mismatch")],
 )
 def test_no_sum_has_a_negated_gradient(engine, audit_fraction, counter, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
@@ -31,7 +31,8 @@ def test_no_sum_has_a_negated_gradient(engine, audit_fraction, counter, tmp_path
     expected = runner.run_task(range(SHARD_COUNT)).sums
 
     async def check_pool():
-        with ProcessPool(runner, PoolConfig(workers=2, audit_fraction=audit_fraction)) as harness:
+        with ProcessPool(runner, PoolConfig(workers=3, audit_fraction=audit_fraction)) as harness:
+            await harness.wait_for_workers(2 + audit_fraction)
             await harness.run_steps_until(
                 lambda: harness.pool.get_status().excluded_hosts, expected
             )

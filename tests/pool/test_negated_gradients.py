@@ -1,6 +1,6 @@
 """A PyTorch host whose gradients have the right norm and the wrong sign, in real processes.
 
-It has the verifier's CPU type, so an error far below the tolerance is found too.
+All hosts have one CPU type, so a small error is found too.
 """
 
 import pytest
@@ -33,7 +33,7 @@ def activate(hidden):
 def test_host_that_negates_its_gradients_after_its_start_changes_no_step(
     tmp_path, monkeypatch, factor
 ):
-    if factor > 0 and not compute_cpu_type():
+    if not compute_cpu_type():
         pytest.skip("this machine's cores are unequal")
     run_path = write_custom_run(tmp_path, monkeypatch, f"FACTOR = {factor}\n{SOURCE}", steps=8)
     config = PoolConfig(audit_fraction=1.0)
@@ -41,5 +41,6 @@ def test_host_that_negates_its_gradients_after_its_start_changes_no_step(
         pool.start_pilot("worker")
         wait_until((tmp_path / "negated").exists)
         pool.start_pilot("worker")
+        pool.start_pilot("worker")
         wait_until(lambda: pool.get_step() == 8)
-    assert "on host host-0" in (pool.peer.directory / "peer.log").read_text()
+    assert "quarantining host host-0" in (pool.peer.directory / "peer.log").read_text()

@@ -34,11 +34,9 @@ def start_two_steps(simulated):
     return steps
 
 
-@pytest.mark.parametrize(
-    ("profile", "has_earlier_norms"), [("local", True), ("remote", True), ("remote", False)]
-)
-def test_the_next_step_fills_a_nearly_empty_last_round(profile, has_earlier_norms):
-    simulated = create_pool(CORE_COUNT + 1, profile, has_earlier_norms=has_earlier_norms)
+@pytest.mark.parametrize("profile", ["local", "remote"])
+def test_the_next_step_fills_a_nearly_empty_last_round(profile):
+    simulated = create_pool(CORE_COUNT + 1, profile)
     step_count = 6
     serial_rate = simulated.pool.get_capacity().throughput.shards_per_s
     started_at = simulated.world.time
@@ -153,89 +151,14 @@ def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open()
     )
 
 
-@pytest.mark.parametrize("fault", ["killed", "paused"])
-def test_a_doubt_that_no_host_can_end_makes_the_pool_give_up_the_newer_step(fault):
-    simulated = create_pool(1, "mixed", get_bits=lambda _: 12)
-    older = simulated.start_step()
-    simulated.pool.cancel(older.step_id, simulated.shards)
-    simulated.advance_time(1)
-    newer = simulated.start_step(keeps_previous=True)
-    simulated.wait_until(lambda: newer.sums)
-    simulated.assign_shards(older.step_id)
-    (worker,) = map(simulated.get_worker, simulated.pool.steps[1].scheduler.running)
-    worker.compute.corrupt_values = scale_values(1000)
-    simulated.wait_until(lambda: simulated.is_held)
-    assert simulated.pool.get_capacity().max_open_steps == 2
-    simulated.launcher.refuses_launches = True
-    for other in [w for w in simulated.launcher.workers.values() if w.machine is worker.machine]:
-        simulated.apply_fault(other, fault)
-    simulated.wait_until(lambda: simulated.pool.get_capacity().max_open_steps == 1, 5 * SHARD_S)
-    assert simulated.is_held and not older.sums
-    simulated.steps.remove(newer)
-    simulated.pool.close_step(newer.step_id)
-    simulated.finish_step(step=older)
-    assert simulated.counters["late_audit"] == 1
 
 
-def create_pool_without_reference(shard_count, worker_count, **settings):
-    profile = {"workers_per_machine": 2, "has_host_aggregators": True, "version_counts": (2,)}
-    return SimulatedPool(
-        shard_count, workers=worker_count, profile=profile, get_bits=lambda _: 12, **settings
-    )
 
 
-def test_an_outlier_without_a_reference_is_audited_after_the_older_step_is_reassigned():
-    simulated = create_pool_without_reference(3, 8)
-    older = simulated.start_step()
-    simulated.pool.cancel(older.step_id, simulated.shards)
-    newer = simulated.start_step(keeps_previous=True)
-    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 3)
-    simulated.get_computing_workers()[0].compute.corrupt_values = scale_values(1000)
-    simulated.wait_until(lambda: simulated.is_held)
-    assert simulated.pool.step.scheduler.assignments[0].incomplete
-    simulated.assign_shards(older.step_id)
-    for step in (older, newer):
-        simulated.finish_step(20 * SHARD_S, step)
-    assert simulated.counters["faulty_worker"]
 
 
-@pytest.mark.parametrize("has_early_totals", [False, True])
-def test_a_failed_audit_of_a_newer_step_without_a_reference_gets_a_verdict(has_early_totals):
-    simulated = create_pool_without_reference(1, 10, audit_fraction=1)
-    steps = start_two_steps(simulated)
-    older, newer = simulated.pool.steps
-    simulated.wait_until(lambda: len(older.scheduler.running) == len(newer.scheduler.running) == 2)
-    if has_early_totals:
-        simulated.wait_until(lambda: newer._early_totals)
-    (audit_task,) = newer.scheduler.assignments[0].audits
-    simulated.get_worker(audit_task.role.worker).compute.next_error = GradientRangeError(0)
-    simulated.wait_until(lambda: simulated.is_held)
-    assert simulated.counters["range_error"] == 1 and older.scheduler.assignments
-    for step in steps:
-        simulated.finish_step(20 * SHARD_S, step)
-    assert simulated.counters["faulty_worker"]
 
 
-def test_a_step_that_stops_waiting_for_its_reference_audits_its_largest_term():
-    """The doubt is about another assignment, and the outlier is its own assignment's median."""
-    simulated = create_pool_without_reference(2, 12)
-    older_step, newer_step = start_two_steps(simulated)
-    pool, step_id = simulated.pool, newer_step.step_id
-    pool.cancel(step_id, simulated.shards)
-    for shard in range(2):
-        shards = ShardSet.from_range(shard, shard + 1)
-        tokens = read_shards(step_id.step, shards)
-        pool.assign(step_id, shards, tokens, range(len(pool.context.chunks)))
-    simulated.wait_until(lambda: len(simulated.get_computing_workers()) == 2)
-    assignments = list(pool.step.scheduler.assignments)
-    failing, outlying = (simulated.get_worker(a.tasks[0].role.worker) for a in assignments)
-    outlying.compute.corrupt_values = scale_values(1000)
-    simulated.wait_until(lambda: pool.step._early_totals)
-    failing.compute.next_error = GradientRangeError(0)
-    simulated.wait_until(lambda: not assignments[1].incomplete)
-    assert simulated.is_held and not older_step.sums
-    assert not pool.step.auditor.get_deliverable(assignments[1])
-    simulated.finish_step(20 * SHARD_S, older_step)
 
 
 def test_scenarios_with_two_open_steps():

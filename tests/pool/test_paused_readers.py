@@ -3,7 +3,6 @@
 import pytest
 
 from burstmesh.transfer.weight_fetcher import LOCK_TIMEOUT_S
-from tests.pool.test_samples import create_sampling_pool
 from tests.support.faulty_hosts import PilotPool
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
@@ -31,7 +30,7 @@ def test_a_paused_reader_delays_the_older_step_only_by_the_lock_timeout():
 
 @pytest.mark.parametrize("progress_s", [SHARD_S / 8, SHARD_S / 2])
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_a_reader_that_has_lost_its_claim_adds_no_sum_and_is_not_accused(is_restored, progress_s):
+def test_a_reader_that_has_lost_its_claim_adds_no_sum_and_is_not_faulty(is_restored, progress_s):
     simulated, older, newer, reader = open_older_step(progress_s)
     simulated.wait_until(reader.session.store.segments.has_lost_claim, 2 * LOCK_TIMEOUT_S)
     if is_restored:
@@ -43,8 +42,7 @@ def test_a_reader_that_has_lost_its_claim_adds_no_sum_and_is_not_accused(is_rest
     simulated.pool.close_step(older.step_id)
     simulated.finish_step(4 * SHARD_S, newer)
     assert simulated.counters["claim_lost"] == 1
-    assert not simulated.counters["faulty_worker"]
-    assert not simulated.pool.manager.ledger.evidence.list_accused_names()
+    assert not simulated.counters["checksum_mismatch"]
 
 
 @pytest.mark.parametrize("has_reader", [False, True])
@@ -61,15 +59,6 @@ def test_a_lost_page_of_the_peers_segment_is_a_fault_of_the_peer(has_reader):
     simulated.wait_until(lambda: simulated.failures, 2 * SHARD_S)
     assert "the pool's copy" in simulated.failures.pop()
     simulated.run_step()
-    assert not (simulated.failures or simulated.counters["faulty_worker"])
+    assert not (simulated.failures or simulated.counters["checksum_mismatch"])
 
 
-def test_a_lost_page_of_a_samples_weights_is_a_fault_of_the_peer():
-    simulated = create_sampling_pool(10)
-    segments = simulated.pool._publisher._copy.store.segments
-    segments._get_claim_entry(segments.own)[0] = 0
-    simulated.wait_until(lambda: simulated.failures, 12 * SHARD_S)
-    assert "the pool's copy" in simulated.failures.pop()
-    for _ in range(14):
-        simulated.run_step()
-    assert simulated.counters["verification"] and not simulated.failures

@@ -31,10 +31,9 @@ def test_attempt_is_useful_for_the_sums_that_no_later_one_computed():
         create_attempt(range(2, 3)),
         create_attempt(range(1), chunks=0b1100),
         create_attempt(range(2, 3)),
-        create_attempt(range(2, 3), is_audit=True),
     ]
     shares = get_useful_shares(attempts)
-    assert [shares.get(attempt, 0) for attempt in attempts] == [0.75, 0, 1, 1, 0]
+    assert [shares.get(attempt, 0) for attempt in attempts] == [0.75, 0, 1, 1]
 
 
 LOST_WORKER = create_worker("lost")

@@ -338,7 +338,7 @@ def test_a_gradient_that_is_not_finite_halts_the_step():
         assert await harness.wait_for_sums() == {}
         (message,) = harness.failures
         assert "step 1, shard 0" in message
-        assert "worker launched-" in message and "the verifier" in message
+        assert message.count("worker launched-") == 2
 
     run_pool(runner, check_pool, workers=2, topology="direct")
 

@@ -8,9 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row
-from burstmesh.model.layout import LOSS_INDEX
-from burstmesh.pool.audits.outliers import OUTLIER_FACTOR
+from burstmesh.data.shard_rows import NO_TARGET, ShardRow, encode_masked_row
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.shards import ChunkSet, ShardSet
 from burstmesh.transfer.budget import SumBudget
@@ -26,7 +24,7 @@ from tests.support.tasks import TaskRunner, create_run
 SHARD_COUNT = 16
 
 
-def compute_norms(shard_count, has_equal_shards=False, field="norm", target_counts=()):
+def compute_norms(shard_count, field="norm", target_counts=()):
     """Return `field` of each term of one task, by gradient index."""
     runner, callbacks, sums, errors = (
         TaskRunner(create_run(sequences=SHARD_COUNT)),
@@ -34,7 +32,7 @@ def compute_norms(shard_count, has_equal_shards=False, field="norm", target_coun
         [],
         [],
     )
-    rows = runner.tokens[[0] * shard_count if has_equal_shards else slice(shard_count)]
+    rows = runner.tokens[:shard_count]
     if target_counts:
         for row, target_count in zip(rows, target_counts, strict=True):
             row[:-target_count] |= NO_TARGET
@@ -73,20 +71,6 @@ def test_the_reported_loss_is_exactly_that_of_the_largest_shard(monkeypatch, sha
     assert compute_norms(shard_count)[0] == pytest.approx(factor * healthy_loss, rel=1e-5)
 
 
-@pytest.mark.parametrize("other_counts", [[1], [1, 1, 13]], ids=str)
-@pytest.mark.parametrize("counts", [[13], [13, 1, 1]], ids=str)
-def test_a_loss_over_16_times_the_median_is_an_outlier_whatever_its_targets(
-    monkeypatch, counts, other_counts
-):
-    """The first shard's loss is 26 times the median shard's, but only twice that per target."""
-    median_loss = compute_norms(len(other_counts), False, "median_norm", other_counts)[0]
-    run_forward = executor._Task._run_forward
-
-    def double_first_loss(task, stage, index, call):
-        return run_forward(task, stage, index, call) * (1 if call.row else 2)
-
-    monkeypatch.setattr(executor._Task, "_run_forward", double_first_loss)
-    assert compute_norms(len(counts), target_counts=counts)[0] > OUTLIER_FACTOR * median_loss
 
 
 def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
@@ -101,23 +85,8 @@ def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
 
 
-def test_correlated_shards_do_not_raise_the_reported_norm():
-    """The median of the terms' `median_norm` sets the limit for one shard."""
-    norms, pair_norms = (compute_norms(n, True, "median_norm") for n in (SHARD_COUNT, 2))
-    assert norms == pytest.approx(pair_norms, rel=0.05)
 
 
-def test_a_large_healthy_shard_does_not_raise_the_limit_for_the_others(monkeypatch):
-    run_forward = executor._Task._run_forward
-
-    def compute_loss_norm(factor, field):
-        def scale_first_loss(task, stage, index, call):
-            return run_forward(task, stage, index, call) * (1 if call.row else factor)
-
-        monkeypatch.setattr(executor._Task, "_run_forward", scale_first_loss)
-        return compute_norms(SHARD_COUNT, field=field)[0]
-
-    assert compute_loss_norm(26, "norm") > 16 * compute_loss_norm(10, "median_norm")
 
 
 def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
@@ -132,8 +101,14 @@ def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
 
 
+def test_the_norms_of_masked_shards_do_not_depend_on_the_size_of_their_task():
+    first_norms, pair_norms = (compute_norms(len(c), "log_sum", c) for c in ([13], [13, 1]))
+    assert compute_norms(2, "weight", [13, 1])[-1] == 14
+    assert first_norms[-1] / 13 == pytest.approx(pair_norms[-1] / 14, abs=0.3)
+
+
 def build_term(shard_factors, sum_factor):
-    """Return a term's norm and median norm. All factors refer to the norm of one unit shard."""
+    """Return a term's norm and geometric mean. All factors refer to the norm of one unit shard."""
 
     values = np.geomspace(100, 200, 64).repeat(64)  # One block's estimate is a power of two.
 
@@ -142,95 +117,26 @@ def build_term(shard_factors, sum_factor):
 
     settings, shards = SimpleNamespace(quantum_shift=0), range(len(shard_factors))
     job = SimpleNamespace(role_id=1, shards=shards, settings=settings)
-    emitter = compute.SumEmitter(job, True)
+    emitter = compute.SumEmitter(job, [ShardRow(np.zeros(2, np.int32))] * len(shards))
     unit_norm = math.sqrt(summarize_packed(pack_values(1), values.size)[1])
     for shard, factor in enumerate(shard_factors):
         emitter.add_shard_norm(1, shard, factor * unit_norm)
     chunk = SimpleNamespace(chunk=True, index=1, size=values.size)
-    (term,) = decode_terms(emitter.build_term(chunk, pack_values(sum_factor), b""))
-    return term["norm"] / unit_norm, term["median_norm"] / unit_norm
+    (term,) = decode_terms(emitter.build_term(chunk, pack_values(sum_factor), bytes(64)))
+    return term["norm"] / unit_norm, math.exp(term["log_sum"] / term["weight"]) / unit_norm
 
 
-def exceeds_limit(factors, other_factors):
-    """Return whether a task is an outlier among tasks with `other_factors`."""
-    norm, _ = build_term(factors, math.hypot(*factors))
-    _, median_norm = build_term(other_factors, math.hypot(*other_factors))
-    return norm > OUTLIER_FACTOR * median_norm
+@pytest.mark.parametrize("shard_factors", [[1] * 16, [1] * 63 + [8]], ids=["equal", "unequal"])
+def test_a_sum_of_five_times_its_shards_norms_is_an_outlier(shard_factors):
+    norm, mean = build_term(shard_factors, 5 * sum(shard_factors))
+    assert norm > 16 * mean
 
 
-@pytest.mark.parametrize("shard_factors", [[1] * 1024, [1] * 63 + [8]], ids=["many", "unequal"])
-def test_a_wrong_sum_of_very_many_or_unequal_shards_is_an_outlier(shard_factors):
-    uncorrelated_factor = math.hypot(*shard_factors)
-    assert build_term(shard_factors, 20 * uncorrelated_factor)[0] > 16
-    assert build_term(shard_factors, uncorrelated_factor)[1] == pytest.approx(1)
+@pytest.mark.parametrize(("shard_factor", "sum_factor"), [(1, _MAX_TASK_SHARDS), (1e-6, 0.01)])
+def test_neither_equal_shards_nor_rounding_noise_raise_the_norm(shard_factor, sum_factor):
+    norms = build_term([shard_factor] * _MAX_TASK_SHARDS, sum_factor)
+    assert norms == pytest.approx((shard_factor, shard_factor))
 
 
-@pytest.mark.parametrize("shard_factor", [1, 1e-4], ids=["equal shards", "rounding noise"])
-def test_a_healthy_sum_of_the_largest_task_is_no_outlier(shard_factor):
-    norm, median_norm = build_term([shard_factor] * _MAX_TASK_SHARDS, _MAX_TASK_SHARDS)
-    assert norm <= OUTLIER_FACTOR / 2 * median_norm
-
-
-def test_shards_without_targets_do_not_set_the_median():
-    assert build_term([0, 0, 0, 1, 2, 4], 4)[1] == pytest.approx(2)
-
-
-@pytest.mark.parametrize(("long_factor", "is_outlier"), [(15, False), (17, True), (25, True)])
-def test_large_shards_do_not_change_the_limit_on_a_gradient(long_factor, is_outlier):
-    factors = [1] * 29 + [long_factor] * 3
-    norm, median_norm = build_term(factors, math.hypot(*factors))
-    assert median_norm == pytest.approx(1) and (norm > 16 * median_norm) == is_outlier
-
-
-def test_a_long_answer_that_is_miscomputed_sixfold_is_an_outlier():
-    """Its healthy norm is 5 times the median shard's, so the wrong one is 30 times that."""
-    assert exceeds_limit([1] * 29 + [5, 5, 30], [1] * 29 + [5] * 3)
-
-
-def test_a_wrong_short_answer_is_an_outlier_if_only_other_tasks_have_long_ones():
-    assert exceeds_limit([17] + [1] * 31, [1] * 29 + [5] * 3)
-
-
-def test_the_long_answers_of_other_shards_do_not_hide_a_wrong_short_one():
-    assert exceeds_limit([17] + [1] * 28 + [5] * 3, [1] * 29 + [5] * 3)
-
-
-def test_a_short_answer_does_not_hide_a_wrong_long_one_in_its_task():
-    assert exceeds_limit([1, 17 * 8], [8, 8])
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_the_largest_shard_is_between_the_median_and_the_norm(seed):
-    generator = np.random.default_rng(seed)
-    factors = generator.lognormal(1, 1, seed % 5 + 1).tolist()
-    norm, median_norm = build_term(factors, math.hypot(*factors) / 2)
-    assert median_norm / 1.001 <= max(factors) <= norm * 1.001
-
-
-def build_loss_term(losses):
-    """`losses` are the shards' sums over their targets."""
-    job = SimpleNamespace(role_id=1, shards=range(len(losses)))
-    emitter = compute.SumEmitter(job, True)
-    for shard, loss in enumerate(losses):
-        emitter.add_shard_norm(LOSS_INDEX, shard, loss)
-    chunk = SimpleNamespace(chunk=None, index=LOSS_INDEX, size=64)
-    packed = pack(np.array([sum(losses)] + [0] * 63, np.int64))
-    return decode_terms(emitter.build_term(chunk, packed, b""))[0]
-
-
-def test_a_low_loss_of_the_long_answers_does_not_make_a_task_an_outlier_among_its_copies():
-    term = build_loss_term([28] * 11 + [2] * 5)
-    assert term["norm"] <= OUTLIER_FACTOR * term["median_norm"]
-
-
-@pytest.mark.parametrize("other_losses", [[1, 1], [1, 1, 400], [0, 0, 1]], ids=str)
-@pytest.mark.parametrize("task_losses", [[], [1], [0, 0, 15]], ids=str)
-@pytest.mark.parametrize("loss", [1, 15, 17])
-def test_the_limit_on_a_loss_is_16_times_the_median_shards(loss, task_losses, other_losses):
-    limit = OUTLIER_FACTOR * build_loss_term(other_losses)["median_norm"]
-    assert (build_loss_term([loss, *task_losses])["norm"] > limit) == (loss > 16)
-
-
-def test_a_wrong_loss_of_a_shard_without_targets_is_an_outlier():
-    term = build_loss_term([170, 10, 10])
-    assert term["norm"] > OUTLIER_FACTOR * term["median_norm"]
+def test_shards_without_a_gradient_are_omitted_from_the_mean():
+    assert build_term([0, 0, 0, 1, 2, 4], 4) == pytest.approx((4, 2))
