@@ -230,7 +230,8 @@ def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
         monitor._is_blocked.return_value = cause == "majority"
         heartbeat.pool.capacity.worker_count = int(cause != "workers")
         node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
-        node.doubts.cross_check.list_disputed_kinds.return_value = ["canary"] * (cause == "canary")
+        node.pool_checks.is_canary_disputed.return_value = cause == "canary"
+        node.contribution.are_weights_disputed = False
         node.amendments.is_fork_undecided = cause == "fork"
 
     monitor, heartbeat, now = MagicMock(divergence=None, _latest_step=None), Mock(), 0

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
 from burstmesh.mesh.consensus.paxos import Accepted
-from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
 from burstmesh.storage.log_entries import get_record_hash
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
@@ -19,14 +18,13 @@ from tests.simulator.test_disk_repair import corrupt_record, open_store, train_m
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
 from tests.simulator.test_recovery_stalls import restore_live_backup
-from tests.simulator.test_retraction import FaultyLab
 from tests.simulator.test_retrained_steps import (
     approve_amendment,
     check_records,
     commit_amendment,
     stop_after_steps,
 )
-from tests.support.lab_model import Lab, ModelMesh
+from tests.support.faulty_lab import FaultyLab
 from tests.support.mesh_simulation import start_simulation
 
 
@@ -132,24 +130,6 @@ def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(membe
     simulation.require_step(
         "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
     )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")
-def test_two_labs_whose_canaries_disagree_commit_beside_a_third_that_only_votes():
-    mesh = ModelMesh([Lab(), Lab(), Lab(worker_count=0)], 256)
-    for peer, answer in zip(mesh.peers, (b"right", b"wrong"), strict=False):
-
-        def report_answer(peer=peer, answer=answer):
-            peer.node.doubts.handle_pool_canary(
-                peer.node.contribution.working_step, answer, b"int8"
-            )
-
-        def handle_event(name, peer=peer, report_answer=report_answer):
-            if name == "step_start":
-                peer.process.call_later(0.5, report_answer)
-
-        peer.on_event = handle_event
-    assert mesh.world.run_until(lambda: mesh.step > 3, 15 * TIE_TIMEOUT_S)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader inherits that vote")

@@ -1,7 +1,6 @@
 """Faults while a gradient delay keeps several steps open. The checker sees every committed term."""
 
 import math
-from unittest.mock import Mock, call
 
 import pytest
 
@@ -9,7 +8,7 @@ from burstmesh.testbed.memory_faults import flip_bit
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
 from tests.simulator.test_planted_version_bugs import retract_one_step
-from tests.simulator.test_retraction import FaultyLab
+from tests.support.faulty_lab import FaultyLab
 
 
 def create_lab(member_count=3, is_leader=False, is_healthy=True):
@@ -48,29 +47,24 @@ def compute_three_steps(lab):
     return disk
 
 
-def accuse_after_three_steps(member_count, is_leader, restarts=False):
+def quarantine_after_three_steps(member_count, is_leader):
     lab = create_lab(member_count, is_leader, is_healthy=False)
     disk = compute_three_steps(lab)
-    if restarts:
-        lab.peer.stop()
-        lab.peer.start()
-        lab.wait_until(lambda: lab.peer.node and lab.peer.pool.manager.ready)
-        lab.worker = next(iter(lab.peer.pool.manager.ready))
-    lab.accuse_host(is_verdict=True)
+    lab.quarantine_host(is_excluded=True)
     lab.world.run_until(lambda: False, 0.3)
     disk.heal()
     lab.finish_run()
 
 
-@pytest.mark.parametrize("arguments", [(1, True), (3, True), (3, False), (3, False, True)])
-def test_an_accusation_retracts_every_open_step(arguments):
-    accuse_after_three_steps(*arguments)
+@pytest.mark.parametrize("arguments", [(1, True), (3, True), (3, False)])
+def test_a_quarantine_retracts_every_open_step(arguments):
+    quarantine_after_three_steps(*arguments)
 
 
 def test_simulator_finds_a_retraction_of_only_one_step(monkeypatch):
     retract_one_step(monkeypatch)
     with pytest.raises(ViolationError, match="P2"):
-        accuse_after_three_steps(3, is_leader=False)
+        quarantine_after_three_steps(3, is_leader=False)
 
 
 def test_a_retraction_keeps_the_complete_next_step():
@@ -78,7 +72,7 @@ def test_a_retraction_keeps_the_complete_next_step():
     disk = compute_three_steps(lab)
     lab.wait_until(lambda: lab.leader.node.steps.get_step(lab.step + 1).is_complete)
     pool_steps = record_pool_steps(lab.peer)
-    lab.peer.node.driver.retract_sums("a", [lab.step])
+    lab.peer.node.driver.retract_sums([lab.step], "a host is quarantined")
     lab.world.run_until(lambda: False, 0.1)
     disk.heal()
     lab.finish_run()
@@ -90,7 +84,7 @@ def test_a_lab_that_has_moved_on_resends_its_sums_after_another_labs_retraction(
     lab = create_lab()
     paused, pool_steps = pause_workers(lab.others[-1]), record_pool_steps(lab.peer)
     lab.wait_until(lambda: pool_steps)
-    lab.others[0].node.driver.retract_sums("a", [lab.step])
+    lab.others[0].node.driver.retract_sums([lab.step], "a host is quarantined")
     lab.wait_until(lambda: lab.peer.node.steps.get_step(lab.step).epoch)
     for process in paused:
         process.resume()
@@ -109,17 +103,20 @@ def test_pools_return_to_the_oldest_step_for_the_shards_of_a_dead_lab(is_leader)
     assert any(lab.step in steps for steps in pool_steps)
 
 
-def test_a_pool_that_returns_in_mid_stream_retracts_the_later_step():
+def test_a_pool_that_returns_in_mid_stream_keeps_the_later_steps_first_sums():
     lab = create_lab()
     paused, steps = pause_workers(lab.others[-1]), lab.peer.node.steps
-    lab.wait_until(lambda: steps.get_step(lab.step + 1).holds.own_id is not None)
+    later_step, contribution = steps.get_step(lab.step + 1), lab.peer.node.contribution
+    lab.wait_until(
+        lambda: any(w.streamed and w.step is later_step for w in contribution.open_steps)
+    )
     paused += pause_workers(lab.peer)
-    lab.peer.node.driver.retract_sums("a", [lab.step])
-    assert lab.world.run_until(lambda: steps.get_step(lab.step + 1).epoch, 0.1)
-    assert lab.peer.node.contribution.working_step == lab.step
+    lab.peer.node.driver.retract_sums([lab.step], "a host is quarantined")
+    assert lab.world.run_until(lambda: contribution.working_step == lab.step, 0.1)
     for process in paused:
         process.resume()
     lab.finish_run()
+    assert not later_step.epoch
 
 
 def test_the_next_leader_commits_both_complete_steps_without_computing_them_again():
@@ -158,15 +155,11 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it(caplog
         publish_weights(step_id, chunk_index, buffer)
 
     pool.publish_weights = flip_and_publish
-    driver = lab.peer.node.driver
-    driver.on_retraction = Mock(wraps=driver.on_retraction)
     paused = pause_workers(lab.others[-1])  # No evaluation finds the bit first.
     lab.wait_until(lambda: replica.fault_count)
     assert lab.peer.committed_step == lab.step - 1
     assert f"the weights of step {steps[0].number} have changed in memory" in caplog.text
-    # Another lab may start an epoch, if it interrupts its own stream to repeat this lab's shards.
-    assert not (steps[0].has_own_sums or steps[0].has_earlier_own_sums)
-    assert call(steps[0].number) not in driver.on_retraction.mock_calls
+    assert not (steps[0].has_own_sums or steps[0].epoch)
     for process in paused:
         process.resume()
     lab.finish_run()
@@ -186,7 +179,7 @@ def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault):
     work = node.contribution.open_steps[-1]
     assert node.replica.is_evaluating and work.step_id is None
     if fault == "retraction":
-        node.driver.retract_sums("a", [lab.step])
+        node.driver.retract_sums([lab.step], "a host is quarantined")
     elif fault == "bit_flip":
         for chunk in node.replica.state.layout.chunks:  # The first ones may be checked already.
             node.replica.state.get_arrays(chunk)[1].view("u1")[3] ^= 1

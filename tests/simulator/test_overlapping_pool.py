@@ -94,7 +94,7 @@ class OverlappingPool:
         checksum = summarize_packed(packed, chunk.size)[0]
         self._peer.handle_pool_sum(CheckedPartial(step_id, chunk.index, shards, packed, checksum))
         if self._world.draw_boolean(0.1 / len(self._layout.gradient_chunks)):
-            self._peer.node.driver.retract_sums("a", [step])
+            self._peer.node.driver.retract_sums([step], "a host is quarantined")
 
 
 def run_with_delay(scenario):

@@ -48,7 +48,7 @@ def never_return_to_an_older_step(monkeypatch):
     wrap_method(monkeypatch, pipeline, "select_pool_steps", select_pool_steps)
 
 
-@pytest.mark.parametrize("events", [("accusation", "restart"), ("amendment", "pool_loss")])
+@pytest.mark.parametrize("events", [("quarantine", "restart"), ("amendment", "pool_loss")])
 def test_model_check_finds_no_violation(events):
     result = PipelineChecker(3, frozenset(events)).run()
     assert result.counterexample is None, "\n".join(result.counterexample)
@@ -61,7 +61,7 @@ def test_model_check_finds_no_violation(events):
         (use_newest_version, [], "other weights"),
         (decode_with_newest_exponents, [], "other exponents"),
         (omit_versions_from_snapshots, ["restart"], "P1"),
-        (retract_one_step, ["accusation"], "accused host"),
+        (retract_one_step, ["quarantine"], "quarantined host"),
         (never_return_to_an_older_step, ["pool_loss"], "progress"),
     ],
 )

@@ -6,7 +6,7 @@ import pytest
 from burstmesh.config.approvals import ApprovalSet, EvidenceCopy, get_approver_id
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.pool.fault_records import FaultRecord, FaultRecords
-from tests.simulator.test_retraction import FaultyLab
+from tests.support.faulty_lab import FaultyLab
 
 
 @pytest.mark.parametrize("is_leader", [False, True])

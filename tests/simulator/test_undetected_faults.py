@@ -44,7 +44,7 @@ def test_equal_wrong_conversions_of_the_only_computing_lab_commits_nothing(monke
     peer.pool.publish_weights = publish_wrong_weights
     peer.node.replica.get_second_digest = lambda _: None  # As if that conversion were wrong too.
     for other in others:  # Their digests are later than the step.
-        monkeypatch.setattr(other.node.doubts.cross_check, "list_results", tuple)
+        monkeypatch.setattr(other.node.pool_checks.cross_check, "list_results", tuple)
     with convert_violation():
         simulation.finish_run()
 

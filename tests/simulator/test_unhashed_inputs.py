@@ -73,7 +73,7 @@ def test_wrong_conversion_of_the_only_computing_lab_commits_nothing(faulty_call_
         monkeypatch.setattr(transition.Transition, "preview_chunk", preview_wrongly)
     simulation.checker.record_memory_fault(peer)
     for other in others:  # Their digests are later than the step.
-        monkeypatch.setattr(other.node.doubts.cross_check, "list_results", tuple)
+        monkeypatch.setattr(other.node.pool_checks.cross_check, "list_results", tuple)
     simulation.finish_run()
     assert peer.node.replica.fault_count == 1
 

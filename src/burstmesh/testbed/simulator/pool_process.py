@@ -7,6 +7,7 @@ each has occupied the peer's link. So a call or a sum is delayed by up to that i
 import gc
 import multiprocessing
 from collections.abc import Callable, Collection
+from dataclasses import replace
 from multiprocessing.connection import Connection
 from typing import Any
 
@@ -17,6 +18,7 @@ from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.runtime import POLL_INTERVAL_S, ViolationError
+from burstmesh.training.norm_summary import NormSummary
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.weight_coding import combine_digests, compute_digest
@@ -65,6 +67,11 @@ class PoolProcess:
     def set_run(self, run: RunConfig) -> None:
         """The timing simulation has no amendments."""
 
+    def repeat_shards(self, *arguments: object) -> None:
+        raise ViolationError("progress", "the timing simulation has no norm summaries or faults")
+
+    handle_remote_repetition = quarantine_producers = quarantine_peer_machine = repeat_shards
+
     def set_active(self, is_active: bool) -> None:
         self._calls.append(("set_active", is_active))
 
@@ -86,7 +93,7 @@ class PoolProcess:
         except EOFError:
             raise ViolationError("progress", "the simulation of a pool has failed") from None
         self.interface.add_load(load, start_time)
-        return list(sums)
+        return [replace(pool_sum, summary=NormSummary()) for pool_sum in sums]
 
     def close(self) -> None:
         self._process.kill()

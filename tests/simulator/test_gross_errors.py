@@ -1,0 +1,94 @@
+"""Real pools with a host whose results are far too large. The checker sees every committed term."""
+
+import pytest
+
+from burstmesh.mesh.outliers import OutlierDetector
+from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.support.faulty_lab import FaultyLab
+
+MESHES = pytest.mark.parametrize(("member_count", "is_leader"), [(1, True), (3, True), (3, False)])
+DELAYS = pytest.mark.parametrize("gradient_delay", [0, 1])
+
+
+def start_fault(member_count, is_leader, gradient_delay=0, get_is_wrong=lambda count: True):
+    """`get_is_wrong` receives the number of the sums that the worker has emitted since."""
+    lab = FaultyLab(member_count, is_leader, is_healthy=True, gradient_delay=gradient_delay)
+    lab.wrong_count = lab.sum_count = 0
+
+    def enlarge_values(values):
+        if values.any() and get_is_wrong(lab.sum_count):
+            values <<= 10
+            lab.wrong_count += 1
+        lab.sum_count += 1
+
+    lab.compute.corrupt_values = enlarge_values
+    return lab
+
+
+def wait_for_wrong_chunk(lab):
+    """Wait until a finished chunk has a wrong term, and the faulty lab's stream is still open."""
+    peer = (lab.others or [lab.peer])[0]
+
+    def has_outlier(summary):
+        return any(term.norm > 100 * summary.geometric_mean for term in summary.largest_terms[:1])
+
+    all_reduce = peer.node.steps.get_all_reduce(peer.node.replica.next_step_id)
+    lab.wait_until(lambda: any(map(has_outlier, all_reduce.summaries.values())))
+    assert not all_reduce.is_complete
+
+
+@DELAYS
+@MESHES
+@pytest.mark.parametrize("wrong_index", [None, 0, 2], ids=["all", "loss", "one_chunk"])
+def test_no_gross_error_commits(member_count, is_leader, gradient_delay, wrong_index):
+    lab = start_fault(member_count, is_leader, gradient_delay, lambda n: wrong_index in (None, n))
+    assert lab.finish_run() == [lab.worker.host.name]
+    assert lab.wrong_count and lab.world.counters["repetition_mismatch"]
+    assert not any(peer.pool.get_status().quarantined_hosts for peer in lab.others)
+
+
+@DELAYS
+@MESHES
+@pytest.mark.parametrize("fault", ["kill_worker", "pause_worker", "restart_peer", "kill_peer"])
+def test_the_first_chunks_of_an_interrupted_gross_error_do_not_commit(
+    member_count, is_leader, gradient_delay, fault
+):
+    lab = start_fault(member_count, is_leader, gradient_delay, lambda count: count > 0)
+    wait_for_wrong_chunk(lab)
+    worker = lab.peer.launcher.workers[lab.worker.name]
+    if fault == "kill_worker":
+        worker.stop("killed")
+    elif fault == "pause_worker":
+        worker.process.pause()
+    else:
+        lab.peer.stop()
+    if fault == "kill_peer" and lab.others:
+        lab.simulation.require_step("without the lab", lab.step + 2, lambda: lab.others)
+    if not lab.peer.node:
+        lab.peer.start()
+    lab.finish_run()
+    has_lost_chunks = member_count == 1 and fault.endswith("peer")
+    assert lab.world.counters["repetition_mismatch"] or has_lost_chunks
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_a_gross_error_of_every_host_of_a_lab_does_not_commit(member_count):
+    """With one member, only the earlier steps' norms show it."""
+    lab = start_fault(member_count, is_leader=True)
+    workers = list(lab.peer.launcher.workers.values())
+    for worker in workers:
+        worker.compute.corrupt_values = lab.compute.corrupt_values
+    lab.wait_until(lambda: lab.world.counters["repetition"] > 2)
+    for worker in workers:
+        worker.compute.corrupt_values = None
+    lab.wait_until(lambda: lab.world.counters["repetition_mismatch"])
+    for host_name in lab.peer.pool.get_status().quarantined_hosts:
+        lab.peer.pool.readmit_host(host_name)
+    lab.simulation.require_step("after the fault", lab.step + 1, lambda: [lab.peer])
+
+
+def test_simulator_finds_a_leader_without_the_gate(monkeypatch):
+    lab = start_fault(3, is_leader=False)
+    monkeypatch.setattr(OutlierDetector, "find_outliers", lambda *_: {})
+    with pytest.raises(ViolationError, match="is wrong for shards"):
+        lab.finish_run()
