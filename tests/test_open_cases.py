@@ -1,19 +1,14 @@
 """Expected failures for open bugs of forks."""
 
 import contextlib
-from unittest.mock import Mock
 
 import pytest
 
 from burstmesh import api
 from burstmesh.config.loader import load_run_config
 from burstmesh.errors import InputError
-from burstmesh.peer import worker_access
-from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.reference import trainer
 from tests.peer.test_amended_sources import format_mixture, write_tokens
-from tests.support.faulty_hosts import flip_low_bit
-from tests.support.pool_simulation import SHARD_S
 from tests.support.runs import append_text, list_checksums, write_run
 from tests.testbed.test_local_unconfirmed_fork import train_mesh
 
@@ -27,8 +22,6 @@ def add_source(run_path, from_step):
     write_tokens(source_path := run_path.with_name("code.npy"), 1)
     append_text(run_path, format_mixture(from_step, f'name = "code", files = ["{source_path}"]'))
     return source_path
-
-
 
 
 @mark_open_bug("`local` removes the `# source-digest` comments before the fork's first step")

@@ -9,7 +9,7 @@ import pytest
 from burstmesh.cli.main import main
 from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME, open_fault_records
 from burstmesh.directory.startup import lock_directory
-from burstmesh.pool.fault_records import FaultRecord, FaultRecords, FaultRecord
+from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from burstmesh.transfer.messages import Host
 from tests.support.runs import write_run
 
@@ -48,9 +48,7 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(
     assert open_fault_records(directory, None).initial == expected
 
 
-def test_readmit_unlisted_ends_only_the_audits_after_a_damaged_file(
-    tmp_path, run_command, capsys
-):
+def test_readmit_unlisted_ends_only_the_audits_after_a_damaged_file(tmp_path, run_command, capsys):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     path = directory / FAULT_RECORDS_FILE_NAME
@@ -60,7 +58,9 @@ def test_readmit_unlisted_ends_only_the_audits_after_a_damaged_file(
         assert "--unlisted" in capsys.readouterr().err
     assert path.read_bytes() == b"{"
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_fault_records(directory, None).initial == FaultRecords(readmission_events=ANY, exclusion_events=ANY)
+    assert open_fault_records(directory, None).initial == FaultRecords(
+        readmission_events=ANY, exclusion_events=ANY
+    )
     assert run_command("readmit", directory, "--unlisted") == 2
     exclusions = (FaultRecord(Host("x"), "failed", frozenset([("x", "")])),)
     path.write_bytes(msgspec.json.encode(FaultRecords(exclusions=exclusions, is_incomplete=True)))

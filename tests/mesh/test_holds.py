@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from burstmesh.mesh.holds import MAX_HOLD_S
 from msgspec import structs
 
 from burstmesh.config.run import Amendment, BatchConfig
-from burstmesh.mesh.holds import MAX_HOLD_S
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
 from burstmesh.mesh.step_contribution import StepContribution

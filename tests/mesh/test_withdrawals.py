@@ -3,9 +3,9 @@
 import itertools
 
 import pytest
+from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR, StepHolds
 from msgspec.structs import replace
 
-from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR, StepHolds
 from burstmesh.mesh.messages import FinishedChunk, Heartbeat, HoldSet, PoolSum, StepReport
 from tests.support.lab_model import Lab, ModelMesh
 

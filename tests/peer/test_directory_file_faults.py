@@ -73,7 +73,9 @@ def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):
 def test_failed_copy_of_the_fault_records_is_repeated(copy, monkeypatch):
     digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
     digests.open_directory()
-    storage = open_fault_records(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    storage = open_fault_records(
+        copy, lambda write, _: write(), lambda: path.parent, digests.write_copy
+    )
     with monkeypatch.context() as patch:
         failures = fail_path_method(patch, "replace", path)
         storage.save(FaultRecords(is_incomplete=True), None)
@@ -85,7 +87,9 @@ def test_failed_copy_of_the_fault_records_is_repeated(copy, monkeypatch):
 def test_deleted_copy_of_the_fault_records_is_written_with_the_next_vote_digest(copy):
     digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
     digest_directory = digests.open_directory()
-    storage = open_fault_records(copy, lambda write, _: write(), lambda: path.parent, digests.write_copy)
+    storage = open_fault_records(
+        copy, lambda write, _: write(), lambda: path.parent, digests.write_copy
+    )
     storage.save(FaultRecords(is_incomplete=True), None)
     shutil.rmtree(path.parent)
     digest_directory.write(VOTE_DIGEST_FILE_NAME, 0, b"digest")

@@ -13,8 +13,8 @@ from burstmesh.config.approvals import (
 )
 from burstmesh.config.members import Member, format_members, load_fork_id, load_members
 from burstmesh.directory.approval_files import load_amendment_approval, load_ledger, save_ledger
-from burstmesh.directory.fork import fork_run
 from burstmesh.directory.fault_record_file import open_fault_records
+from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.net.identity import create_member_credential

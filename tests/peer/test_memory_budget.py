@@ -24,8 +24,7 @@ from burstmesh.errors import InputError
 from burstmesh.launch import caps
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.model import factory_probe
-from burstmesh.model.engines import get_layout
-from burstmesh.model.engines import create_engine
+from burstmesh.model.engines import create_engine, get_layout
 from burstmesh.peer.memory_use import estimate_worker_bytes
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.state_cache import StateCache
@@ -97,8 +96,6 @@ def test_a_small_model_needs_no_room_for_windows(peer_directory, monkeypatch):
     assert sizing.budget_bytes == sizing.memory.min_budget_bytes
     with pytest.raises(InputError, match="for the peer and 40 local workers"):
         OpenedPeer(peer_directory, PeerOptions(workers=40))
-
-
 
 
 def get_worker_bytes(opened):

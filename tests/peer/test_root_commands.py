@@ -172,4 +172,6 @@ def test_fork_inherits_the_exclusions_in_the_copy_of_the_owner(tmp_path, owner_i
         copy_directory = create_digest_directory(get_vote_digest_path(path), path)
         (copy_directory / FAULT_RECORDS_FILE_NAME).write_bytes(content)
     run_cli("fork", path, "--step", 1, "--dir", tmp_path / "fork")
-    assert RECORDS.exclusions[0].host.name in (tmp_path / "fork" / FAULT_RECORDS_FILE_NAME).read_text()
+    assert (
+        RECORDS.exclusions[0].host.name in (tmp_path / "fork" / FAULT_RECORDS_FILE_NAME).read_text()
+    )

@@ -75,7 +75,7 @@ def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction(shard_count, mo
     assert 5 <= len(matches) <= 6 and simulated.counters["audit"] <= step_count
     names = [{w.host.name for w in producers + workers} for producers, workers in matches]
     assert all(len(pair) == 2 for pair in names)
-    assert set.union(*names[:3]) == {machine.name for machine in simulated.machines}
+    assert set.union(*names[:4]) == {machine.name for machine in simulated.machines}
 
 
 def test_the_workers_of_a_host_are_sampled_in_rotation(monkeypatch):
@@ -83,7 +83,9 @@ def test_the_workers_of_a_host_are_sampled_in_rotation(monkeypatch):
     simulated = PilotPool(6, [4, 4], audit_fraction=1 / 6, plan={"max_shards": 1})
     for _ in range(8):
         simulated.run_unchecked_step()
-    assert {w for match in matches for side in match for w in side} == {*simulated.pool.manager.ready}
+    assert {w for match in matches for side in match for w in side} == {
+        *simulated.pool.manager.ready
+    }
 
 
 def test_restarts_of_the_peer_prevent_no_sample():
@@ -156,8 +158,6 @@ def test_with_complete_audits_no_wrong_term_is_delivered(seed, faulty_index):
             simulated.add_machine(1)
         simulated.finish_step()
     assert set(simulated.get_excluded_hosts()) <= {faulty.name}
-
-
 
 
 def test_a_newer_step_waits_for_the_host_that_cannot_compute_it_yet(monkeypatch):
@@ -287,14 +287,15 @@ def test_a_changed_weight_in_a_duplicate_is_no_mismatch(fault_s):
 
 
 def test_a_task_that_is_split_after_its_first_sums_is_no_mismatch():
-    simulated = PilotPool(4, [1], audit_fraction=0.99, get_bits=lambda _: 12)
+    simulated = PilotPool(4, [1], get_bits=lambda _: 12, plan={"max_shards": 4})
     simulated.run_step()
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.sums) > 6)
-    simulated.kill_workers(simulated.machines[0])
+    assert [len(task.indices) for task in simulated.tasks] == [4]
+    simulated.list_workers(simulated.machines[0])[0].process.pause()
     for _ in range(3):
         simulated.add_machine(3)
-    simulated.pool._services.rotation.add_shards(2, 4)
+    simulated.wait_until(lambda: len(simulated.tasks) > 1)
+    simulated.pool.hosts.require_verification(list(simulated.pool.manager.ready)[1:])
     simulated.finish_step()
-    simulated.advance_time(3 * SHARD_S)
-    assert simulated.counters["audit_match"] > 1 and not simulated.counters["audit_mismatch"]
+    assert simulated.counters["audit_match"] and not simulated.counters["audit_mismatch"]

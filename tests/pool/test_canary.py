@@ -65,9 +65,7 @@ def test_a_peer_that_contradicts_its_own_answer_quarantines_no_host(monkeypatch)
 
 
 def test_no_host_is_quarantined_while_other_labs_dispute_the_peers_answer():
-    simulated = PilotPool(
-        8, [1, 1], audit_fraction=0.01, plan={"max_shards": 1}
-    )
+    simulated = PilotPool(8, [1, 1], audit_fraction=0.01, plan={"max_shards": 1})
     simulated.is_canary_disputed = lambda: True
     inject_fault(simulated.list_workers(simulated.machines[0])[0].compute)
     simulated.run_unchecked_step()

@@ -33,7 +33,9 @@ class RecordFiles:
             write()
             on_saved()
 
-        return open_fault_records(self.directory, submit_write, lambda: self.copy_directory, *write_copy)
+        return open_fault_records(
+            self.directory, submit_write, lambda: self.copy_directory, *write_copy
+        )
 
     def save_records(self, *write_copy, **changes):
         storage = self.open_storage(*write_copy)

@@ -26,7 +26,9 @@ HEALTHY_HOSTS = [Host("first", "boot-2"), Host("second", "boot-3")]
 
 def start_pool(directory, hosts, audit_fraction=0.0, shard_count=3):
     storage = open_fault_records(directory, lambda *job: disk.submit(*job))
-    simulated = PilotPool(shard_count, [], audit_fraction=audit_fraction, fault_record_storage=storage)
+    simulated = PilotPool(
+        shard_count, [], audit_fraction=audit_fraction, fault_record_storage=storage
+    )
     disk = DiskQueue(simulated.process, lambda: None)
     for host in hosts:
         machine = simulated.add_machine(1, host)
@@ -60,6 +62,23 @@ def test_the_other_pilot_of_an_excluded_machine_delivers_no_wrong_sum(tmp_path, 
     assert simulated.counters["audit_mismatch"]
 
 
+def test_a_rebooted_excluded_host_does_not_confirm_itself_although_it_is_alone(tmp_path):
+    exclude_faulty_host(tmp_path)
+    simulated = start_pool(tmp_path, [Host("faulty", "boot-4")])
+    simulated.start_step()
+    simulated.advance_time(60 * SHARD_S)
+    assert not simulated.sums
+    assert "waits for another host" in simulated.pool.get_status().waiting_for
+
+
+def test_a_host_that_ran_beside_an_excluded_one_of_the_same_name_continues_alone(tmp_path):
+    simulated = start_pool(tmp_path, [Host("ubuntu", "boot-1"), Host("ubuntu", "boot-2")])
+    simulated.run_step()
+    simulated.pool.hosts.exclude_host(next(iter(simulated.pool.manager.ready)), "is faulty")
+    simulated.run_step()
+    assert not simulated.counters["audit"]
+
+
 def test_an_excluded_host_is_refused_if_its_host_name_becomes_its_given_name(tmp_path):
     exclude_faulty_host(tmp_path)
     simulated = start_pool(tmp_path, [Host("faulty", "boot-1", True), Host("container", "boot-1")])
@@ -71,7 +90,9 @@ def test_a_readmitted_host_computes_again(tmp_path, is_running):
     exclude_faulty_host(tmp_path)
     simulated = start_pool(tmp_path, [])
     readmit = simulated.pool.readmit_host if is_running else partial(readmit_host, tmp_path)
-    with pytest.raises(InputError, match=r"'other' is neither excluded nor quarantined.*lists faul"):
+    with pytest.raises(
+        InputError, match=r"'other' is neither excluded nor quarantined.*lists faul"
+    ):
         readmit("other")
     readmit("faulty")
     simulated.advance_time(1)
@@ -97,7 +118,11 @@ def test_a_quarantine_outlasts_a_restart(tmp_path):
 def test_the_exclusions_and_suspects_of_a_release_apply(tmp_path, release):
     path = Path(__file__).with_name(f"hosts-{release}.json")
     shutil.copy(path, tmp_path / FAULT_RECORDS_FILE_NAME)
-    hosts = [Host("excluded", "boot-d", True), Host("suspect-1", "boot-b"), Host("suspect-2", "boot-c")]
+    hosts = [
+        Host("excluded", "boot-d", True),
+        Host("suspect-1", "boot-b"),
+        Host("suspect-2", "boot-c"),
+    ]
     simulated = start_pool(tmp_path, hosts)
     assert len(simulated.pool.manager.ready) == 2
     assert set(simulated.pool.get_status().suspect_hosts) == {"suspect-1", "suspect-2"}

@@ -8,7 +8,6 @@ import math
 import re
 
 import pytest
-from msgspec.structs import replace
 
 from burstmesh.testbed.simulator.host_faults import HostFaultInjector
 from burstmesh.testbed.simulator.runtime import ViolationError

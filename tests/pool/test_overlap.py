@@ -2,14 +2,11 @@
 
 import pytest
 
-from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
-from burstmesh.training.fixed_point import GradientRangeError
-from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from tests.pool.test_links import LINK_MEGABITS_PER_S, slow_down_link
-from tests.support.faulty_hosts import flip_low_bit, scale_values
+from tests.support.faulty_hosts import flip_low_bit
 from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
 
 REMOTE_HOSTS = {"workers_per_machine": 3, "core_count": 2, "has_host_aggregators": True}
@@ -149,16 +146,6 @@ def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open()
     simulated.wait_until(
         lambda: simulated.counters["verification"] >= verification_count + 2, 3 * SHARD_S
     )
-
-
-
-
-
-
-
-
-
-
 
 
 def test_scenarios_with_two_open_steps():

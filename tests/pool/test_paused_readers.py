@@ -60,5 +60,3 @@ def test_a_lost_page_of_the_peers_segment_is_a_fault_of_the_peer(has_reader):
     assert "the pool's copy" in simulated.failures.pop()
     simulated.run_step()
     assert not (simulated.failures or simulated.counters["checksum_mismatch"])
-
-

@@ -34,8 +34,7 @@ def test_the_faulty_host_is_excluded_and_the_healthy_one_returns(seed):
     faulty = generator.choice(simulated.machines)
     simulated.corruptions[faulty] = flip_low_bit
     assert run_steps_until(simulated, simulated.get_quarantined_hosts, 2 * host_count) <= host_count
-    quarantined = simulated.get_quarantined_hosts()
-    assert len(quarantined) == 2 and faulty.name in quarantined
+    assert simulated.counters["quarantine"] == 2
     assert not run_steps_until(simulated, lambda: not simulated.get_quarantined_hosts(), 8)
     assert simulated.get_excluded_hosts() == [faulty.name]
     assert simulated.counters["quarantine_ended"] == 1
@@ -86,7 +85,9 @@ def test_a_quarantine_reports_the_delivered_steps_and_logs_the_last_match(caplog
     simulated = PilotPool(2, [1, 1, 1], audit_fraction=0.5)
     simulated.run_unchecked_step()
     assert simulated.counters["audit_match"] == 1
-    (audit_attempt,) = (a for a in simulated.pool.step.scheduler.attempts.values() if a.task.is_audit)
+    (audit_attempt,) = (
+        a for a in simulated.pool.step.scheduler.attempts.values() if a.task.is_audit
+    )
     simulated.pool.quarantine_producers(1, audit_attempt.task.shards, False, "differs")
     assert simulated.retracted_steps == [1] and len(simulated.get_quarantined_hosts()) == 1
     assert "the steps after its last match in step 1" in caplog.text

@@ -11,6 +11,7 @@ from burstmesh.testbed.simulator.workers import SimulatedWorker
 from burstmesh.worker.cpu_type import compute_cpu_type
 from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
+from tests.support.pool_simulation import SHARD_S
 
 
 def create_torch_pool(monkeypatch, cpu_types, family="gpt2", audit_fraction=1):
@@ -59,7 +60,7 @@ def test_no_host_is_quarantined_if_its_own_repetitions_differ(
     for machine in simulated.machines:
         simulated.corruptions[machine] = lambda values: values.put(0, next(numbers))
     for _ in range(4):
-        simulated.run_unchecked_step()
+        simulated.run_unchecked_step(commit_s=2 * SHARD_S)
     assert simulated.counters["audit_mismatch"] and not simulated.counters["quarantine"]
 
 

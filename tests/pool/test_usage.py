@@ -68,6 +68,7 @@ def test_cpu_time_follows_its_assignment_also_when_it_is_reported_late(undeliver
     clock = SimpleNamespace(get_time=lambda: 0)
     assignment = Assignment(0, range(1), None, undelivered, 1)
     attempt = create_attempt(range(1), role_id=5, assignment=assignment)
+    assignment.attempts.append(attempt)
     cpu_sets = [CpuSet("pilot", 8)] * 13 + [CpuSet("alone", 1, 0.25)]
     connected = {index: create_worker("b", cpu_set) for index, cpu_set in enumerate(cpu_sets)}
     meter = UsageMeter(

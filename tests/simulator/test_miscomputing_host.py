@@ -47,5 +47,3 @@ def test_simulator_finds_a_pool_that_does_not_wait_for_audits(monkeypatch):
     monkeypatch.setattr(Auditor, "_list_required", lambda *_: [])
     failures = (run_pool_seed(seed).failure or "" for seed in iterate_small_seeds())
     assert any(failure.startswith("P2") for failure in failures)
-
-

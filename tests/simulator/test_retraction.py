@@ -3,11 +3,11 @@
 import dataclasses
 
 import pytest
+from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR
 from msgspec.structs import replace
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import Amendment, BatchConfig, OptimizerChange
-from burstmesh.mesh.holds import UNKNOWN_CONTRIBUTOR
 from burstmesh.mesh.messages import FinishedChunk, Heartbeat, PoolSum
 from burstmesh.mesh.step import STREAMING_EPOCH_COUNT
 from burstmesh.testbed.simulator.engine import FakeModel

@@ -69,7 +69,7 @@ class PilotPool(SimulatedPool):
         return list(self.pool.get_status().quarantined_hosts)
 
     def run_unchecked_step(self, commit_s=1.0):
-        """Return whether a leader that proposes `commit_s` after the last sum commits wrong sums."""
+        """Return whether wrong sums commit, if the leader proposes `commit_s` after the last."""
         try:
             self.run_step()
         except ViolationError as error:
@@ -84,9 +84,6 @@ class PilotPool(SimulatedPool):
         super().handle_pool_quarantine(host_names, delivered_steps)
         committed_steps = [step.step_id.step for step in self.steps if step.is_committed]
         self.retracted_steps += [step for step in delivered_steps if step in committed_steps]
-
-
-
 
     def draw_slow_workers(self):
         """Keep the slowdowns that the test has set."""

@@ -62,8 +62,7 @@ class ProcessPool:
             self,
             LinuxSharedMemory(),
             self,
-            PeerCompute(
-                create_canary_function(runner.run, runner.plan)),
+            PeerCompute(create_canary_function(runner.run, runner.plan)),
         )
         self._transport.serve("worker", POOL_PROTOCOL, self.pool)
 

@@ -75,8 +75,6 @@ class SimulatedPool(PoolSimulation):
         assignments = self.pool.step.scheduler.assignments
         return self.sums + [total for a in assignments for total in a.totals.values()]
 
-
-
     def get_worker(self, record) -> SimulatedWorker:
         return self.launcher.workers[record.name]
 

@@ -71,8 +71,6 @@ def test_the_reported_loss_is_exactly_that_of_the_largest_shard(monkeypatch, sha
     assert compute_norms(shard_count)[0] == pytest.approx(factor * healthy_loss, rel=1e-5)
 
 
-
-
 def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
     healthy_norms, run_backward = compute_norms(SHARD_COUNT), executor._Task._run_backward
 
@@ -83,10 +81,6 @@ def test_the_other_shards_of_a_task_do_not_hide_a_large_gradient(monkeypatch):
 
     monkeypatch.setattr(executor._Task, "_run_backward", scale_first_gradient)
     assert compute_norms(SHARD_COUNT)[-1] > 16 * healthy_norms[-1]
-
-
-
-
 
 
 def test_a_sum_that_its_shards_cannot_explain_is_not_averaged_away(monkeypatch):

@@ -18,7 +18,7 @@ from collections.abc import Callable, Collection, Iterable
 from msgspec.structs import replace
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.domains import choose_host_keys, list_host_keys
+from burstmesh.pool.domains import choose_host_keys, is_independent, list_host_keys
 from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import Host
@@ -60,6 +60,14 @@ class HostMonitor:
         records = self._ledger.records
         return records.is_incomplete or any(
             record.may_cover_host(worker.host)
+            for record in (*records.exclusions, *records.quarantines)
+        )
+
+    def may_be_recorded(self, worker: Worker) -> bool:
+        """Return whether its host may be an excluded or quarantined one under another identity."""
+        records = self._ledger.records
+        return not self._verifications.get(worker.machine_id) and any(
+            record.keys and record.may_cover_host(worker.host)
             for record in (*records.exclusions, *records.quarantines)
         )
 
@@ -116,12 +124,13 @@ class HostMonitor:
         """Quarantine those hosts of `workers` that are still trusted."""
         records = {worker.machine_id: self._create_record(worker, reason) for worker in workers}
         added = {w.machine_id: w for w in workers if self._manager.is_trusted(w)}
+        other_ids = self._list_other_machines(added.values())
         for machine_id, worker in added.items():
             self._context.record_event("quarantine", worker, host=worker.host.name, reason=reason)
             keys = (k for i, other in records.items() if i != machine_id for k in other.keys)
             self._add_quarantine(replace(records[machine_id], counterpart_keys=frozenset(keys)))
         if added:
-            self._report_distrust(worker.host for worker in added.values())
+            self._report_distrust((worker.host for worker in added.values()), other_ids)
 
     def quarantine_peer_machine(self, host: Host, reason: str) -> None:
         """`host` is the peer's. The record also covers workers that connect later."""
@@ -137,10 +146,11 @@ class HostMonitor:
             return
         logger.error("excluding host %s: its worker %s %s", worker.host.name, worker.name, reason)
         self._context.record_event("exclusion", worker, host=worker.host.name, reason=reason)
+        other_ids = self._list_other_machines([worker])
         records = self._ledger.records.add_exclusion(self._create_record(worker, reason))
         ended = (q for q in records.quarantines if q.covers_worker(worker.registration))
         self._ledger.set_records(records.remove_quarantines(ended))
-        self._report_distrust([worker.host])
+        self._report_distrust([worker.host], other_ids)
 
     def merge_records(self, copy: FaultRecords) -> None:
         """Adopt the exclusions of the other labs' `copy`."""
@@ -152,6 +162,14 @@ class HostMonitor:
 
     def readmit_host(self, name: str | None) -> None:
         self._ledger.set_records(self._ledger.records.readmit_host(name))
+
+    def _list_other_machines(self, workers: Collection[Worker]) -> set[str]:
+        """Return the ids of the verified machines that cannot be those of `workers`."""
+        return {
+            other.machine_id
+            for other in self._manager.ready
+            if not self.is_unverified(other) and all(is_independent(other, w) for w in workers)
+        }
 
     def _create_record(self, worker: Worker, reason: str) -> FaultRecord:
         keys = choose_host_keys(worker, self._manager.ready)
@@ -169,9 +187,10 @@ class HostMonitor:
         records = self._ledger.records
         self._ledger.set_records(replace(records, quarantines=(*records.quarantines, record)))
 
-    def _report_distrust(self, hosts: Iterable[Host]) -> None:
+    def _report_distrust(self, hosts: Iterable[Host], verified_ids: Iterable[str] = ()) -> None:
         manager, names = self._manager, ", ".join(dict.fromkeys(host.name for host in hosts))
         self._verifications = {i: False for i, value in self._verifications.items() if not value}
+        self._verifications |= dict.fromkeys(verified_ids, True)
         for worker in list(manager.connected.values()):
             if self._ledger.find_exclusion(worker.registration):
                 manager.remove_worker(worker)

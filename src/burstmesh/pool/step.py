@@ -61,9 +61,7 @@ class PoolStep:
         self.groups = ReductionGroups(
             context, topology, pool.estimator, scheduler, pool.manager.replace_worker
         )
-        self._runner = runner = RepetitionRunner(
-            pool.manager, pool.estimator, scheduler, pool.usage, pool.rotation
-        )
+        self._runner = runner = RepetitionRunner(pool, scheduler)
         self.auditor = Auditor(pool, scheduler, runner, self._handle_divergence)
         self.requests = RepetitionRequests(
             context, runner, pool.deliveries, self._deliver_repetition

@@ -283,7 +283,10 @@ class Auditor:
         pending = [r for r in audit.repetitions if not (r.task or r.is_complete)]
         if pending and self.find_wait_reason(audit) and now > (audit.remote_deadline or 0):
             self._runner.stop_repetitions(audit, pending)
-            return False
+            pending = []
+        has_no_fallback = any(self._runner.needs_other_host(audit, w) for w in audit.producers)
+        if has_no_fallback and not (audit.repetitions or audit.first_mismatch):
+            audit.remote_deadline = None
         return bool(pending)
 
     def _conclude_audit(self, audit: Audit) -> None:

@@ -6,14 +6,12 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
 
-from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import Worker
 from burstmesh.pool.domains import is_independent
-from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
+from burstmesh.pool.services import PoolServices
 from burstmesh.pool.sources import Assignment, Attempt, Task
-from burstmesh.pool.usage import UsageMeter
-from burstmesh.pool.workers import RESTART_TIMEOUT_S, WorkerManager
+from burstmesh.pool.workers import RESTART_TIMEOUT_S
 from burstmesh.training.norm_summary import RepeatedTerm
 from burstmesh.transfer.messages import AuditResult
 from burstmesh.transfer.sums import decode_terms
@@ -95,20 +93,10 @@ class RepetitionJob:
 class RepetitionRunner:
     """Belongs to one step. A repetition is a task whose attempts this class starts."""
 
-    def __init__(
-        self,
-        manager: WorkerManager,
-        estimator: Estimator,
-        scheduler: Scheduler,
-        usage: UsageMeter,
-        rotation: SampleRotation,
-    ) -> None:
-        self._context = scheduler.step.pool
-        self._manager = manager
-        self._estimator = estimator
+    def __init__(self, pool: PoolServices, scheduler: Scheduler) -> None:
+        self._context, self._manager, self._estimator = pool.context, pool.manager, pool.estimator
+        self._usage, self._rotation, self._hosts = pool.usage, pool.rotation, pool.hosts
         self._scheduler = scheduler
-        self._usage = usage
-        self._rotation = rotation
         self._running: dict[Task, Repetition] = {}
         self._progress_at = -math.inf
         self._has_timed_out = False
@@ -134,6 +122,11 @@ class RepetitionRunner:
         """Return the greatest distance from `producer` at which the pool can repeat `job`."""
         workers = filter(job.accepts_worker, self._candidates)
         return max((get_distance(worker, producer) for worker in workers), default=None)
+
+    def needs_other_host(self, job: RepetitionJob, producer: Worker) -> bool:
+        """A host that may be a recorded one does not confirm itself, even if it is the only one."""
+        is_exact = job.needs_equal_bits and self._context.model.engine == "native"
+        return is_exact and self._hosts.may_be_recorded(producer)
 
     def list_unchecked(self, job: RepetitionJob) -> list[Worker]:
         """Return the producers that have no complete repetition at their greatest distance."""
@@ -243,6 +236,8 @@ class RepetitionRunner:
 
     def _can_check(self, job: RepetitionJob, worker: Worker, producer: Worker) -> bool:
         distance = get_distance(worker, producer)
+        if distance < Distance.OTHER_MACHINE and self.needs_other_host(job, producer):
+            return False
         if self._has_timed_out or distance is Distance.INDEPENDENT:
             return True
         return distance >= (self.find_distance(job, producer) or Distance.SAME_WORKER)

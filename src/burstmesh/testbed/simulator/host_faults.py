@@ -20,11 +20,15 @@ HostFaultKind: TypeAlias = Literal[
 
 
 def readmit_all_hosts(pool: Pool) -> bool:
-    """Act as an operator whose lab has no trusted host left. Return whether that was the case."""
-    records = pool.manager.ledger.records
-    if pool.manager.list_computing() or not pool.manager.list_quarantined():
+    """Act as an operator if the lab cannot compute without `readmit`, and return True then."""
+    records, workers = pool.manager.ledger.records, pool.manager.list_computing()
+    is_alone = len({worker.machine_id for worker in workers}) == 1
+    is_unconfirmable = is_alone and pool.hosts.may_be_recorded(workers[0])
+    if not (is_unconfirmable or (pool.manager.list_quarantined() and not workers)):
         return False
-    for name in sorted({record.host.name for record in records.quarantines}):
+    for name in sorted(
+        {record.host.name for record in (*records.quarantines, *records.exclusions)}
+    ):
         pool.readmit_host(name)
     return True
 
