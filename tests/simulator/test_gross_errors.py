@@ -10,9 +10,13 @@ MESHES = pytest.mark.parametrize(("member_count", "is_leader"), [(1, True), (3, 
 DELAYS = pytest.mark.parametrize("gradient_delay", [0, 1])
 
 
-def start_fault(member_count, is_leader, gradient_delay=0, get_is_wrong=lambda count: True):
+def start_fault(
+    member_count, is_leader, gradient_delay=0, get_is_wrong=lambda count: True, **options
+):
     """`get_is_wrong` receives the number of the sums that the worker has emitted since."""
-    lab = FaultyLab(member_count, is_leader, is_healthy=True, gradient_delay=gradient_delay)
+    lab = FaultyLab(
+        member_count, is_leader, is_healthy=True, gradient_delay=gradient_delay, **options
+    )
     lab.wrong_count = lab.sum_count = 0
 
     def enlarge_values(values):
@@ -85,6 +89,20 @@ def test_a_gross_error_of_every_host_of_a_lab_does_not_commit(member_count):
     for host_name in lab.peer.pool.get_status().quarantined_hosts:
         lab.peer.pool.readmit_host(host_name)
     lab.simulation.require_step("after the fault", lab.step + 1, lambda: [lab.peer])
+
+
+@pytest.mark.parametrize("faulty_index", [0, 1])
+def test_a_faulty_host_does_not_confirm_the_chunks_of_its_interrupted_task(faulty_index):
+    """The lab is alone, and its other host resumes the task, so both have computed a part of it."""
+    lab = start_fault(1, True, get_is_wrong=lambda count: count > 0, host_count=2)
+    enlarge_values, lab.compute.corrupt_values = lab.compute.corrupt_values, None
+    faulty = list(lab.peer.launcher.workers.values())[faulty_index]
+    faulty.compute.corrupt_values = enlarge_values
+    wait_for_wrong_chunk(lab)
+    faulty.process.pause()
+    lab.peer.on_event = lambda name: name == "gradient_complete" and faulty.process.resume()
+    lab.wait_until(lambda: lab.world.counters["repetition_mismatch"])
+    assert len(lab.simulation.checker.records) == lab.step - 1
 
 
 def test_simulator_finds_a_leader_without_the_gate(monkeypatch):

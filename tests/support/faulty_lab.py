@@ -21,20 +21,22 @@ DELAY_AMENDMENT = Amendment(from_step=3, optimizer=OptimizerChange(gradient_dela
 class FaultyLab:
     """A mesh in which one host of `peer` miscomputes from `step` on, unless `is_healthy`."""
 
-    def __init__(self, member_count, is_leader, is_healthy=False, gradient_delay=0):
+    def __init__(
+        self, member_count, is_leader, is_healthy=False, gradient_delay=0, host_count=HOST_COUNT
+    ):
         scenario = create_scenario(0, member_count)
         run = replace(
             scenario.run,
             steps=8,
             model=replace(scenario.run.model, engine="native"),
-            batch=BatchConfig(sequences=HOST_COUNT * member_count),
+            batch=BatchConfig(sequences=host_count * member_count),
             evaluation=None,
         )
         self.simulation = simulation = Simulation(
             dataclasses.replace(
                 scenario,
                 run=run,
-                pool_configs=(PoolConfig(workers=HOST_COUNT, audit_fraction=0),) * member_count,
+                pool_configs=(PoolConfig(workers=host_count, audit_fraction=0),) * member_count,
                 worker_profile=WorkerProfile(model=FakeModel(0.3), launch_s=0.05, bytes_per_s=1e6),
                 latency_s=0.002,
                 bytes_per_s=1e6,

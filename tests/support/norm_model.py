@@ -67,7 +67,7 @@ class NormPool(ModelPool):
     def handle_remote_repetition(self, step_id, shards, result):
         self._lab.samples.append((step_id, shards, result))
 
-    def quarantine_producers(self, step, shards, is_repetition, reason):
+    def quarantine_producers(self, step, shards, gradient_index, is_repetition, reason):
         self._lab.quarantines.append("repetition" if is_repetition else "task")
         if is_repetition:
             self._lab.repeated_norm = None

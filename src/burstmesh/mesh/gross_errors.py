@@ -159,9 +159,11 @@ class GrossErrorGate:
             is_recurring = reply.key.epoch > self._mismatch_epoch
             # A much larger norm is the wrong one, unless a quarantine for that has not helped.
             if is_recurring or not is_repetition_larger:
-                self._neighbors.send(task.lab_name, RepetitionMismatch(step, task.shards, False))
+                self._neighbors.send(
+                    task.lab_name, RepetitionMismatch(step, task.shards, index, False)
+                )
             if is_recurring or not is_task_larger:
-                self._neighbors.send(sender, RepetitionMismatch(step, task.shards, True))
+                self._neighbors.send(sender, RepetitionMismatch(step, task.shards, index, True))
             self._runtime.record_event("repetition_mismatch", step, lab=task.lab_name)
             self._retract_step(
                 step,

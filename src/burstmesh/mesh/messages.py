@@ -114,10 +114,11 @@ class RepetitionReply(Message, frozen=True):
 
 
 class RepetitionMismatch(Message, frozen=True):
-    """From the leader. The recipient quarantines the hosts that have computed `shards`."""
+    """From the leader. The recipient quarantines the hosts that have computed that term."""
 
     step: int
     shards: ShardRange
+    gradient_index: Index
     is_repetition: bool
     """The hosts of the repetition are meant, and not those of the original task."""
 

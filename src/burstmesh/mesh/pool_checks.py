@@ -44,7 +44,9 @@ class PoolChecks:
         step, (start, stop) = mismatch.step, mismatch.shards
         reason = f"computed shards {start} to {stop - 1} of step {step} unlike another host"
         shards = ShardSet.from_range(start, stop)
-        self._pool.quarantine_producers(step, shards, mismatch.is_repetition, reason)
+        self._pool.quarantine_producers(
+            step, shards, mismatch.gradient_index, mismatch.is_repetition, reason
+        )
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
         self._compare_results(sender, heartbeat)
