@@ -34,7 +34,7 @@ def wait_for_wrong_chunk(lab):
     peer = (lab.others or [lab.peer])[0]
 
     def has_outlier(summary):
-        return any(term.norm > 100 * summary.geometric_mean for term in summary.largest_terms[:1])
+        return any(term.norm > 16 * summary.geometric_mean for term in summary.largest_terms[:1])
 
     all_reduce = peer.node.steps.get_all_reduce(peer.node.replica.next_step_id)
     lab.wait_until(lambda: any(map(has_outlier, all_reduce.summaries.values())))
