@@ -41,7 +41,7 @@ class OutlierDetector:
         Faulty hosts can raise the means too. So the result also has each lab's largest task over
         that factor of the earlier means, or without those, the largest loss and gradient.
         """
-        means = self._compute_means(summaries)
+        means = self.compute_means(summaries)
         outliers: defaultdict[TaskKey, dict[int, TermNorm]] = defaultdict(dict)
         largest: dict[tuple[str, bool], tuple[float, int, TermNorm]] = {}
         for index, mean in means.items():
@@ -59,7 +59,7 @@ class OutlierDetector:
 
     def add_committed_step(self, summaries: Summaries) -> None:
         """The step has passed the gate, so any outlier in it is real."""
-        means, lowest_means = self._compute_means(summaries), self._lowest_means
+        means, lowest_means = self.compute_means(summaries), self._lowest_means
         if any(
             term.norm > OUTLIER_FACTOR * lowest_means.get(index, math.inf)
             for index in means
@@ -68,7 +68,7 @@ class OutlierDetector:
             lowest_means.clear()
         lowest_means |= {i: min(mean, lowest_means.get(i, mean)) for i, mean in means.items()}
 
-    def _compute_means(self, summaries: Summaries) -> dict[int, float]:
+    def compute_means(self, summaries: Summaries) -> dict[int, float]:
         """Return the geometric mean of each chunk that has any shard.
 
         In the first and last stage the tokens decide which chunks are large, so all of their chunks
