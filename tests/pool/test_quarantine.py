@@ -88,7 +88,7 @@ def test_a_quarantine_reports_the_delivered_steps_and_logs_the_last_match(caplog
     (audit_attempt,) = (
         a for a in simulated.pool.step.scheduler.attempts.values() if a.task.is_audit
     )
-    simulated.pool.quarantine_producers(1, audit_attempt.task.shards, False, "differs")
+    simulated.pool.quarantine_producers(1, audit_attempt.task.shards, 1, False, "differs")
     assert simulated.retracted_steps == [1] and len(simulated.get_quarantined_hosts()) == 1
     assert "the steps after its last match in step 1" in caplog.text
 
@@ -98,7 +98,7 @@ def test_a_host_that_is_quarantined_in_mid_step_loses_its_sums():
     simulated.corruptions[faulty := simulated.machines[0]] = flip_low_bit
     simulated.start_step()
     simulated.wait_until(lambda: len(simulated.sums) > 3)
-    simulated.pool.quarantine_producers(1, ShardSet.from_range(0, 3), True, "has no repetition")
+    simulated.pool.quarantine_producers(1, ShardSet.from_range(0, 3), 1, True, "has no repetition")
     assert not simulated.get_quarantined_hosts()
     simulated.pool.hosts.quarantine_hosts([find_worker(simulated, faulty)], "is faulty")
     simulated.finish_step()

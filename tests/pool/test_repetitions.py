@@ -40,7 +40,7 @@ def test_a_summary_names_the_largest_term_and_another_host_repeats_it():
     repeated = repeat_shards(simulated, shards)[total.gradient_index]
     assert repeated.checksum != largest.checksum and 50 * repeated.norm < largest.norm
     simulated.start_step()
-    simulated.pool.quarantine_producers(1, shards, False, "has a gross error")
+    simulated.pool.quarantine_producers(1, shards, total.gradient_index, False, "has a gross error")
     assert simulated.get_quarantined_hosts() == [faulty.name]
 
 

@@ -187,10 +187,13 @@ class Pool:
             self._reconcile_now()
 
     def quarantine_producers(
-        self, step: int, shards: ShardSet, is_repetition: bool, reason: str
+        self, step: int, shards: ShardSet, gradient_index: int, is_repetition: bool, reason: str
     ) -> None:
-        """Quarantine the hosts whose sums or repetition of `shards` the pool has delivered."""
-        workers = self._deliveries.list_producers(step, range(*shards.get_bounds()), is_repetition)
+        """Quarantine the hosts of the latest sum or repetition of one chunk over `shards`."""
+        indices = range(*shards.get_bounds())
+        workers = self._deliveries.list_latest_producers(
+            step, indices, gradient_index, is_repetition
+        )
         self.hosts.quarantine_hosts(workers, reason)
 
     def quarantine_peer_machine(self, reason: str) -> None:

@@ -165,10 +165,15 @@ class HostMonitor:
 
     def _list_other_machines(self, workers: Collection[Worker]) -> set[str]:
         """Return the ids of the verified machines that cannot be those of `workers`."""
+
+        def is_other(other: Worker, worker: Worker) -> bool:
+            is_clone = other.host == worker.host and other.machine_id != worker.machine_id
+            return is_independent(other, worker) or (is_clone and other.ready_at <= worker.heard_at)
+
         return {
             other.machine_id
             for other in self._manager.ready
-            if not self.is_unverified(other) and all(is_independent(other, w) for w in workers)
+            if not self.is_unverified(other) and all(is_other(other, w) for w in workers)
         }
 
     def _create_record(self, worker: Worker, reason: str) -> FaultRecord:

@@ -352,7 +352,7 @@ class PoolStep:
             for gradient_index in iterate_bits(gradient_indices)
         ]
         assignment.undelivered &= ~gradient_indices
-        self.auditor.log_delivery(assignment)
+        self.auditor.log_delivery(assignment, gradient_indices)
         if not assignment.undelivered:
             self.context.record_event("pool_done", shards=len(assignment.indices))
             self._remove_assignment(assignment)

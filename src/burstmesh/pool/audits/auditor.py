@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Literal, TypeAlias
 
 from burstmesh.data.shard_rows import has_targets
+from burstmesh.pool.audits.deliveries import list_lineage
 from burstmesh.pool.audits.repetitions import (
     Distance,
     Repetition,
@@ -94,10 +95,10 @@ class Auditor:
             assignment.totals[index] = total.get_checked(summary)
             assignment.incomplete &= ~(1 << index)
 
-    def log_delivery(self, assignment: Assignment) -> None:
-        attempts = self._terms[assignment].unlogged_attempts
-        while attempts:
-            self._pool.deliveries.add_attempt(attempts.pop())
+    def log_delivery(self, assignment: Assignment, gradient_indices: int) -> None:
+        for index in iterate_bits(gradient_indices):
+            attempts = self._terms[assignment].producers[index]
+            self._pool.deliveries.add_result(assignment.step, index, attempts, is_repetition=False)
 
     def handle_range_error(self, attempt: Attempt, failure: str) -> None:
         attempt.task.has_failed = True
@@ -165,11 +166,11 @@ class Auditor:
     def _add_audit(self, attempt: Attempt, cause: AuditCause) -> Audit:
         assignment, indices = attempt.task.assignment, attempt.task.indices
         is_failure = cause == "range_error"
-        attempts = [attempt] if is_failure else _list_overlapping(assignment.attempts, indices)
+        producers = list_lineage([attempt] if is_failure else assignment.attempts, indices)
         audit = Audit(
             assignment=assignment,
             indices=indices,
-            producers=dict.fromkeys(worker for other in attempts for worker in other.lineage),
+            producers=dict.fromkeys(producers),
             created_at=self._context.get_time(),
             needs_equal_bits=not is_failure,
             cause=cause,
@@ -180,9 +181,11 @@ class Auditor:
 
     def _remove_audit(self, audit: Audit) -> None:
         del self.audits[audit]
-        self._runner.stop_repetitions(audit, audit.repetitions)
         if audit.cause == "sample" and not audit.is_matched:
-            self._pool.rotation.cancel_sample(len(audit.indices), next(iter(audit.producers)))
+            tasks = (repetition.task for repetition in audit.repetitions)
+            workers = [*audit.producers, *(t.role.worker for t in tasks if t and t.role)]
+            self._pool.rotation.cancel_sample(len(audit.indices), workers)
+        self._runner.stop_repetitions(audit, audit.repetitions)
 
     def _update_producers(self) -> None:
         for assignment, seen_count in self._seen_counts.items():
@@ -190,8 +193,7 @@ class Auditor:
             new_attempts = assignment.attempts[seen_count:]
             for audit in self.audits if new_attempts else ():
                 if audit.assignment is assignment and not audit.failure:
-                    attempts = _list_overlapping(new_attempts, audit.indices)
-                    audit.producers |= dict.fromkeys(attempt.worker for attempt in attempts)
+                    audit.producers |= dict.fromkeys(list_lineage(new_attempts, audit.indices))
 
     def _list_required(self, assignment: Assignment) -> list[Attempt]:
         if self._context.config.audit_fraction == 1:
@@ -358,7 +360,9 @@ class Auditor:
             return
         producers = list(audit.producers)
         if repetition.differing_index is not None:
-            producers = audit.terms.list_producers(repetition.differing_index, audit.indices)
+            producers = list_lineage(
+                audit.terms.producers[repetition.differing_index], audit.indices
+            )
         is_first = audit.first_mismatch is None
         # A custom model may be irreproducible, and so may a machine with unequal cores.
         is_custom = self._context.model.family == "custom"
@@ -400,14 +404,6 @@ class Auditor:
             self._handle_match(audit)
         elif first.task and self._runner.find_distance(audit, first.workers[0]) is None:
             self._remove_audit(audit)
-
-
-def _list_overlapping(attempts: Collection[Attempt], indices: range) -> list[Attempt]:
-    return [
-        attempt
-        for attempt in attempts
-        if attempt.task.indices.start < indices.stop and indices.start < attempt.task.indices.stop
-    ]
 
 
 def _have_one_cpu_type(audit: Audit) -> bool:

@@ -1,7 +1,7 @@
-"""Remembers which workers have computed the results that have left the pool in recent steps."""
+"""Remembers which attempts have computed the results that have left the pool in recent steps."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 
 from burstmesh.pool.context import Worker
 from burstmesh.pool.sources import Attempt
@@ -11,39 +11,54 @@ _KEPT_STEP_COUNT = 3
 
 class DeliveryLog:
     def __init__(self) -> None:
-        self._entries: defaultdict[int, set[tuple[bool, range, Worker]]] = defaultdict(set)
-        """By step: whether it was a repetition, the shards, and a worker that has affected them."""
+        self._results: defaultdict[tuple[int, int, bool], list[Collection[Attempt]]]
+        self._results = defaultdict(list)
+        """The attempts of each delivery, by step, gradient index and `is_repetition`."""
+        self._sum_attempts: defaultdict[int, set[Attempt]] = defaultdict(set)
+        """By step: those with a term in a sum, since the step was last reported as untrusted."""
 
     def start_step(self, step: int) -> None:
-        for old_step in [s for s in self._entries if s < step - _KEPT_STEP_COUNT]:
-            del self._entries[old_step]
+        for key in [key for key in self._results if key[0] < step - _KEPT_STEP_COUNT]:
+            del self._results[key]
+            self._sum_attempts.pop(key[0], None)
 
-    def add_attempt(self, attempt: Attempt) -> None:
-        task = attempt.task
-        self._entries[attempt.step].update(
-            (task.is_audit, task.indices, w) for w in attempt.lineage
-        )
+    def add_result(
+        self, step: int, gradient_index: int, attempts: Collection[Attempt], is_repetition: bool
+    ) -> None:
+        self._results[step, gradient_index, is_repetition].append(attempts)
+        if not is_repetition:
+            self._sum_attempts[step].update(attempts)
 
-    def list_producers(
-        self, step: int, indices: range, is_repetition: bool = False
+    def list_producers(self, step: int, indices: range) -> list[Worker]:
+        """Return the workers that may have affected any chunk's sum over `indices`."""
+        attempts = sorted(self._sum_attempts.get(step, ()), key=lambda attempt: attempt.role_id)
+        return list_lineage(attempts, indices)
+
+    def list_latest_producers(
+        self, step: int, indices: range, gradient_index: int, is_repetition: bool
     ) -> list[Worker]:
-        """Return the workers of the sums over `indices`, or those of their repetitions."""
-        workers = {
-            worker
-            for is_audit, other, worker in self._entries[step]
-            if is_audit == is_repetition
-            and other.start < indices.stop
-            and indices.start < other.stop
-        }
-        return sorted(workers, key=lambda worker: worker.ready_at)
+        """Return the workers of the latest sum, or repetition, of one chunk over `indices`."""
+        deliveries = reversed(self._results.get((step, gradient_index, is_repetition), []))
+        return next(filter(None, (list_lineage(attempts, indices) for attempts in deliveries)), [])
 
     def take_untrusted_steps(self, is_trusted: Callable[[Worker], bool]) -> list[int]:
-        """Return and forget the steps with a sum of a worker that is no longer trusted."""
+        """Return the steps that have a sum of a worker that is no longer trusted, each once."""
         steps = [
             step
-            for step, entries in sorted(self._entries.items())
-            if not all(is_repetition or is_trusted(w) for is_repetition, _, w in entries)
+            for step, attempts in sorted(self._sum_attempts.items())
+            if not all(is_trusted(worker) for attempt in attempts for worker in attempt.lineage)
         ]
         for step in steps:
-            del self._entries[step]
+            del self._sum_attempts[step]
         return steps
+
+
+def list_lineage(attempts: Iterable[Attempt], indices: range) -> list[Worker]:
+    """Return the workers that may have affected those `attempts` whose shards overlap `indices`."""
+    workers = (
+        worker
+        for attempt in attempts
+        if attempt.task.indices.start < indices.stop and indices.start < attempt.task.indices.stop
+        for worker in attempt.lineage
+    )
+    return list(dict.fromkeys(workers))

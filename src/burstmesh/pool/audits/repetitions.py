@@ -128,6 +128,9 @@ class RepetitionRunner:
         is_exact = job.needs_equal_bits and self._context.model.engine == "native"
         return is_exact and self._hosts.may_be_recorded(producer)
 
+    def is_finished(self, job: RepetitionJob) -> bool:
+        return any(r.is_complete for r in job.repetitions) and not self.list_unchecked(job)
+
     def list_unchecked(self, job: RepetitionJob) -> list[Worker]:
         """Return the producers that have no complete repetition at their greatest distance."""
         results = [r.workers for r in job.repetitions if r.is_complete]

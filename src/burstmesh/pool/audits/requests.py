@@ -54,29 +54,36 @@ class RepetitionRequests:
     def start_repetitions(self, idle: list[Worker], is_awaited: bool) -> None:
         due = (jobs for key, jobs in self.pending.items() if (key in self._required) == is_awaited)
         for job in [job for jobs in due for job in jobs]:
-            if not any(repetition.is_complete for repetition in job.repetitions):
-                self._runner.start_next_attempt(job, idle, is_awaited)
+            self._runner.start_next_attempt(job, idle, is_awaited)
 
     def deliver_results(self) -> None:
         for indices, jobs in list(self.pending.items()):
             for job in jobs:
                 self._runner.remove_untrusted_repetitions(job)
-            parts = [r for job in jobs for r in job.repetitions if r.is_complete]
-            if len(parts) < len(jobs) or not self.pending.pop(indices, None):
-                continue
-            for attempt in [attempt for part in parts for attempt in part.attempts]:
-                self._deliveries.add_attempt(attempt)
-            result = tuple(
-                RepeatedTerm(
-                    sum(part.terms[index].checksum for part in parts) % CHECKSUM_MODULUS,
-                    max(part.terms[index].norm for part in parts),
-                )
-                for index in range(len(self._context.chunks))
-                if all(part.is_finite for part in parts)
-            )
-            self._on_result(indices, result)
+            if all(map(self._runner.is_finished, jobs)) and self.pending.pop(indices, None):
+                self._on_result(indices, self._build_result(jobs))
+                for job in jobs:
+                    self._runner.stop_repetitions(job, job.repetitions)
 
     def close(self) -> None:
         while self.pending:
             for job in self.pending.popitem()[1]:
                 self._runner.stop_repetitions(job, job.repetitions)
+
+    def _build_result(self, jobs: list[RepetitionJob]) -> RepetitionResult:
+        """Of a task's repetitions, each chunk takes the smallest: a gross error is too large."""
+        choices = [[r for r in job.repetitions if r.is_complete and r.is_finite] for job in jobs]
+        terms = []
+        for index in range(len(self._context.chunks)):
+            parts = [
+                min(finite, key=lambda r: r.terms[index].norm) if finite else job.repetitions[0]
+                for job, finite in zip(jobs, choices, strict=True)
+            ]
+            attempts = [attempt for part in parts for attempt in part.attempts]
+            self._deliveries.add_result(
+                jobs[0].assignment.step, index, attempts, is_repetition=True
+            )
+            if all(choices):
+                checksum = sum(part.terms[index].checksum for part in parts) % CHECKSUM_MODULUS
+                terms.append(RepeatedTerm(checksum, max(part.terms[index].norm for part in parts)))
+        return tuple(terms)

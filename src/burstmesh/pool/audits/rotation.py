@@ -46,11 +46,12 @@ class SampleRotation:
         self._move_host_to_end(worker.host)
         self._worker_times[worker] = self._context.get_time()
 
-    def cancel_sample(self, shard_count: int, worker: Worker) -> None:
-        """Draw `worker` next. Only the first of consecutive cancellations returns its credit."""
+    def cancel_sample(self, shard_count: int, workers: Iterable[Worker]) -> None:
+        """Draw `workers` next. Only the first of consecutive cancellations returns its credit."""
         if not self.is_urgent:
             self._credit_shards = (self._credit_shards or 0) + shard_count
-            self._host_times[worker.host] = self._worker_times[worker] = float("-inf")
+            for worker in workers:
+                self._host_times[worker.host] = self._worker_times[worker] = float("-inf")
         self.is_urgent = True
 
     def _move_host_to_end(self, host: Host) -> None:

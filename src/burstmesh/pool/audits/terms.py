@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from burstmesh.pool.context import Worker
 from burstmesh.pool.sources import Assignment, Attempt
 from burstmesh.training.norm_summary import LARGEST_TERM_COUNT, NormSummary, TermNorm
 from burstmesh.training.record import hash_bytes
@@ -16,10 +15,8 @@ class AssignmentTerms:
         self.assignment = assignment
         self.chunks = 0
         """The bit mask of the totals that have been added."""
-        self.unlogged_attempts: set[Attempt] = set()
-        """Those with a term in a total, until the caller takes them."""
         self._tokens_digest = hash_bytes(assignment.tokens.tobytes())
-        self._producers: dict[int, list[Attempt]] = {}
+        self.producers: dict[int, list[Attempt]] = {}
         """By gradient index."""
         shape = (assignment.gradient_indices.bit_length(), len(assignment.indices))
         self._checksums = np.zeros(shape, np.uint64)
@@ -43,8 +40,7 @@ class AssignmentTerms:
         columns = [indices.start - self.assignment.indices.start for indices in ranges]
         self._checksums[gradient_index, columns] = terms["checksum"]
         self._is_boundary[gradient_index, [*columns, -1]] = True
-        self._producers[gradient_index] = producers
-        self.unlogged_attempts.update(producers)
+        self.producers[gradient_index] = producers
         self.chunks |= 1 << gradient_index
         norms, checksums = terms["norm"], terms["checksum"]
         largest = (
@@ -69,11 +65,6 @@ class AssignmentTerms:
             if self._is_boundary[i, start] and self._is_boundary[i, stop]
         ]
         return dict(zip(rows, self._checksums[rows, start:stop].sum(axis=1).tolist(), strict=True))
-
-    def list_producers(self, gradient_index: int, indices: range) -> list[Worker]:
-        """Return the workers that may have affected that chunk's sum over `indices`."""
-        attempts = (a for a in self._producers[gradient_index] if a.task.indices.start in indices)
-        return [worker for attempt in attempts for worker in attempt.lineage]
 
     def are_tokens_intact(self) -> bool:
         return hash_bytes(self.assignment.tokens.tobytes()) == self._tokens_digest
