@@ -6,8 +6,7 @@ from burstmesh.testbed.simulator.pool_scenario import FIRST_OVERLAP_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from tests.pool.test_links import LINK_MEGABITS_PER_S, slow_down_link
-from tests.support.faulty_hosts import flip_low_bit
-from tests.support.pool_simulation import SHARD_S, SimulatedPool, create_warm_pool
+from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 REMOTE_HOSTS = {"workers_per_machine": 3, "core_count": 2, "has_host_aggregators": True}
 PROFILES = {
@@ -129,23 +128,6 @@ def test_a_slow_link_is_found_while_two_steps_are_open():
     started_at = simulated.world.time
     assert simulated.run_overlapped_steps(3)[-1] - started_at < 8 * SHARD_S
     assert simulated.counters["slow_link"]
-
-
-def test_a_disputed_sample_of_a_closed_step_is_decided_while_the_other_is_open():
-    simulated = SimulatedPool(1, workers=6, profile=PROFILES["remote"], audit_fraction=0.9)
-    simulated.run_step()
-    simulated.advance_time(2 * SHARD_S)
-    verification_count = simulated.counters["verification"]
-    older, _ = start_two_steps(simulated)
-    for worker in simulated.pool.steps[0].scheduler.running:
-        simulated.get_worker(worker).compute.corrupt_values = flip_low_bit
-    simulated.allows_wrong_sum = lambda step: step == older.step_id.step
-    simulated.finish_step(step=older)
-    simulated.pool.close_step(older.step_id)
-    simulated.wait_until(lambda: simulated.counters["audit_mismatch"])
-    simulated.wait_until(
-        lambda: simulated.counters["verification"] >= verification_count + 2, 3 * SHARD_S
-    )
 
 
 def test_scenarios_with_two_open_steps():

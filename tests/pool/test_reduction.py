@@ -238,10 +238,10 @@ def test_an_audit_ends_although_the_only_other_worker_is_throttled():
     simulated = SimulatedPool(1, workers=2, profile={"workers_per_machine": 2}, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)
-    (spare,) = set(simulated.launcher.workers.values()) - set(simulated.get_computing_workers())
+    spare = simulated.get_worker(simulated.pool.step.scheduler.audit_tasks[0].role.worker)
     simulated.apply_fault(spare, "slowed")
     simulated.finish_step(max_stall_s=12 * SHARD_S)
-    assert simulated.counters["verification"]
+    assert simulated.counters["audit_match"]
 
 
 def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():

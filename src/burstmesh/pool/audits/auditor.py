@@ -343,6 +343,12 @@ class Auditor:
                 self._on_divergence(audit.assignment, message)
             return
         self._step.record_event("audit_match", workers[-1])
+        is_local = all(repetition.task for repetition in audit.repetitions)
+        if is_local and len({worker.machine_id for worker in workers}) == 1:
+            if not self._context.counters["audit_on_same_host"]:
+                log = logger.warning if self._context.config.audit_fraction == 1 else logger.info
+                log("host %s audits itself, since no other host or lab does", workers[0].host.name)
+            self._context.counters["audit_on_same_host"] += 1
         terms = (r.terms.items() for r in audit.repetitions)
         if any(index and term.checksum for items in terms for index, term in items):
             self._hosts.add_match(workers, step)

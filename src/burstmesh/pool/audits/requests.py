@@ -60,10 +60,12 @@ class RepetitionRequests:
         for indices, jobs in list(self.pending.items()):
             for job in jobs:
                 self._runner.remove_untrusted_repetitions(job)
-            if all(map(self._runner.is_finished, jobs)) and self.pending.pop(indices, None):
-                self._on_result(indices, self._build_result(jobs))
+            if indices in self.pending and all(map(self._runner.is_finished, jobs)):
+                del self.pending[indices]
+                result = self._build_result(jobs)
                 for job in jobs:
                     self._runner.stop_repetitions(job, job.repetitions)
+                self._on_result(indices, result)
 
     def close(self) -> None:
         while self.pending:
