@@ -116,6 +116,7 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
     deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in "abc"))
     directory = deployment.directory / "a"
     revoked, valid = issue_two_credentials(directory, tmp_path)
+    (directory / "hosts.json").write_text("{}")  # A healthy pool writes none.
     a, b, c = (deployment.start_peer(name, worker_count=int(name == "a")) for name in "abc")
     wait_for_progress(a, b, c)
     ledger_key = RevocationCopies(directory).ledger_key

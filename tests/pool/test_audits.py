@@ -81,11 +81,12 @@ def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction(shard_count, mo
 def test_the_workers_of_a_host_are_sampled_in_rotation(monkeypatch):
     matches = record_matches(monkeypatch)
     simulated = PilotPool(6, [4, 4], audit_fraction=1 / 6, plan={"max_shards": 1})
+    producers = set()
     for _ in range(8):
         simulated.run_unchecked_step()
-    assert {w for match in matches for side in match for w in side} == {
-        *simulated.pool.manager.ready
-    }
+        producers |= {attempt.worker for attempt in simulated.pool.step.scheduler.attempts.values()}
+    assert len(producers) >= 7
+    assert {worker for match in matches for side in match for worker in side} == producers
 
 
 def test_restarts_of_the_peer_prevent_no_sample():

@@ -208,10 +208,11 @@ class PoolStep:
                 self._deliver_totals(assignment, gradient_indices)
 
     def place_attempts(self) -> None:
-        """Repetitions take idle workers before the queued tasks do, and those that remain."""
+        """Repetitions get idle workers before the queued tasks do, as does a sample that is due."""
         scheduler, rotation, servers = self.scheduler, self._pool.rotation, self.list_servers()
         self._start_repetitions()
-        if rotation.is_urgent and rotation.is_due and scheduler.list_queued():
+        queued = scheduler.list_queued() if rotation.is_due else []
+        if queued and not any(task.lost_workers for task in queued):
             next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
             scheduler.reserved_worker = self._runner.choose_worker(
                 scheduler.list_idle(), next_workers

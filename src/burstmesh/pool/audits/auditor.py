@@ -355,7 +355,7 @@ class Auditor:
         audit.is_matched = True
         self._runner.stop_repetitions(audit, audit.repetitions)
         if audit.cause == "sample":
-            self._pool.rotation.is_urgent = False
+            self._pool.rotation.was_cancelled = False
         if audit.cause == "quarantine" or audit.assignment not in self._terms:
             self._remove_audit(audit)
 

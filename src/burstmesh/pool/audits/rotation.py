@@ -11,8 +11,8 @@ _MAX_HOST_COUNT = 4096
 
 class SampleRotation:
     def __init__(self, context: PoolContext) -> None:
-        self.is_urgent = False
-        """The latest sample was cancelled, so the next one gets a worker before any task."""
+        self.was_cancelled = False
+        """Whether the latest sample that has ended was cancelled."""
         self._context = context
         self._credit_shards: float | None = None
         self._host_times: dict[Host, float] = {}
@@ -48,11 +48,11 @@ class SampleRotation:
 
     def cancel_sample(self, shard_count: int, workers: Iterable[Worker]) -> None:
         """Draw `workers` next. Only the first of consecutive cancellations returns its credit."""
-        if not self.is_urgent:
+        if not self.was_cancelled:
             self._credit_shards = (self._credit_shards or 0) + shard_count
             for worker in workers:
                 self._host_times[worker.host] = self._worker_times[worker] = float("-inf")
-        self.is_urgent = True
+        self.was_cancelled = True
 
     def _move_host_to_end(self, host: Host) -> None:
         self._host_times.pop(host, None)
