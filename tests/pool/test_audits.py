@@ -64,6 +64,17 @@ def test_no_step_waits_for_a_sample(seed, fault):
         assert simulated.finish_step() < expected_s + SHARD_S / 2
 
 
+@pytest.mark.parametrize("max_threads", [1, 4])
+def test_a_sample_lengthens_no_step_of_a_pool_with_a_spare_core(max_threads):
+    durations_s = {}
+    for audit_fraction in (0, 1 / 14):
+        plan = {"max_threads": max_threads}
+        simulated = PilotPool(14, [4] * 4, audit_fraction=audit_fraction, plan=plan)
+        durations_s[audit_fraction] = max(simulated.run_step() for _ in range(5))
+    assert simulated.counters["audit"] >= 4
+    assert durations_s[1 / 14] < durations_s[0] + SHARD_S / 10
+
+
 @pytest.mark.parametrize("shard_count", [4, 8, 24], ids=["spares", "one round", "three rounds"])
 def test_every_host_is_sampled_at_the_rate_of_the_audit_fraction(shard_count, monkeypatch):
     matches, step_count = record_matches(monkeypatch), 12

@@ -212,13 +212,11 @@ class PoolStep:
         scheduler, rotation, servers = self.scheduler, self._pool.rotation, self.list_servers()
         self._start_repetitions()
         queued = scheduler.list_queued() if rotation.is_due else []
+        reserved_worker = None
         if queued and not any(task.lost_workers for task in queued):
             next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
-            scheduler.reserved_worker = self._runner.choose_worker(
-                scheduler.list_idle(), next_workers
-            )
-        self.dispatcher.dispatch_tasks(servers)
-        reserved_worker, scheduler.reserved_worker = scheduler.reserved_worker, None
+            reserved_worker = self._runner.choose_worker(scheduler.list_idle(), next_workers)
+        self.dispatcher.dispatch_tasks(servers, reserved_worker)
         self.auditor.add_audits()
         self._start_repetitions()
         if reserved_worker and scheduler.list_queued():

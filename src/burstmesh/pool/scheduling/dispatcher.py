@@ -53,19 +53,22 @@ class Dispatcher:
         self._median_remaining_s: float | None = None
         """Of the running attempts, once the current dispatch has needed it."""
 
-    def dispatch_tasks(self, servers: Collection[Worker]) -> None:
-        """`servers` are the workers that others depend on, which get an attempt last."""
+    def dispatch_tasks(self, servers: Collection[Worker], reserved: Worker | None = None) -> None:
+        """`servers` are the workers that others depend on, which get an attempt last.
+
+        The idle worker `reserved` gets no task, and counts as computing one shard.
+        """
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
         self._median_remaining_s = None
-        ranking = self._start_queued()
+        ranking = self._start_queued(reserved)
         if scheduler.list_queued() and not ranking.has_spare:
             connected_ids = {worker.name for worker in self._manager.connected.values()}
             self._manager.launches.repeat_overdue_launches(
                 connected_ids, self._estimator.median_task_duration_s
             )
         if self._move_late_attempts(ranking) and scheduler.list_queued():
-            self._start_queued()
+            self._start_queued(reserved)
 
     def estimate_capacity(self) -> tuple[int, Throughput | None]:
         """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
@@ -110,9 +113,11 @@ class Dispatcher:
         workers = scheduler.list_workers() if workers is None else workers
         return create_states(estimator, workers, self._step.step_id.step, delays)
 
-    def _start_queued(self) -> CpuSetRanking:
+    def _start_queued(self, reserved: Worker | None) -> CpuSetRanking:
         """Return the states of the CPU sets afterwards."""
         states, tasks = self._create_states(), self._scheduler.list_queued()
+        for state in [state for state in states if reserved and reserved in state.idle]:
+            state.take_worker(1.0, reserved)
         ranking = CpuSetRanking(states, self._estimate_launches(states))
         queued_count = _count_queued_shards(tasks)
         for task in [task for task in tasks if task.lost_workers]:

@@ -18,8 +18,6 @@ class Scheduler:
         self.assignments: list[Assignment] = []
         self.audit_tasks: list[Task] = []
         """`RepetitionRunner` starts their attempts."""
-        self.reserved_worker: Worker | None = None
-        """An idle one that the dispatcher leaves for a sample."""
         self.attempts: dict[int, Attempt] = {}
         """Every attempt of this generation by role id, ended ones included."""
         self.running: dict[Worker, Attempt] = {}
@@ -116,7 +114,7 @@ class Scheduler:
             for worker in self.list_workers(workers)
             if not (worker in self._estimator.running or worker in self.step.bound_workers)
             and (worker.report.is_available or self._holds_only_other_sums(worker.report))
-            and not (self._estimator.is_silent(worker) or worker is self.reserved_worker)
+            and not self._estimator.is_silent(worker)
         ]
 
     def holds_open_sums(self, worker: Worker) -> bool:
