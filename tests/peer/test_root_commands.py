@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from burstmesh.cli.commands.members import _find_joined_lab
 from burstmesh.config.members import load_members
 from burstmesh.directory.approval_files import load_member_approval
-from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME
+from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME, open_fault_records
 from burstmesh.directory.invitations import (
     INVITATIONS_FILE_NAME,
     Redemption,
@@ -172,6 +172,4 @@ def test_fork_inherits_the_exclusions_in_the_copy_of_the_owner(tmp_path, owner_i
         copy_directory = create_digest_directory(get_vote_digest_path(path), path)
         (copy_directory / FAULT_RECORDS_FILE_NAME).write_bytes(content)
     run_cli("fork", path, "--step", 1, "--dir", tmp_path / "fork")
-    assert (
-        RECORDS.exclusions[0].host.name in (tmp_path / "fork" / FAULT_RECORDS_FILE_NAME).read_text()
-    )
+    assert open_fault_records(tmp_path / "fork", None).initial.exclusions == RECORDS.exclusions
