@@ -32,19 +32,31 @@ class Repetitions:
         self._is_in_window, self._decide_step = is_in_window, decide_step
         self._samples: dict[RepetitionKey, StepId] = {}
         """The pool's id of the step, for each sample that another lab has yet to return."""
+        self._unsent_samples: list[tuple[str, StepId, ShardSet]] = []
+        """With the lab to ask. The pool starts a step's tasks before the step has its id."""
         self._last_sample_lab = ""
 
     def request_repetition(self, pool_step_id: StepId, shards: ShardSet) -> bool:
         """Ask the next other lab with workers for a sample. Return whether there is one."""
-        work, reachable = self._contribution.find_step(pool_step_id), self._neighbors.reachable
+        reachable = self._neighbors.reachable
         names = sorted(name for name, h in reachable.items() if h.pool.capacity.worker_count)
-        if not (names and work and work.step_id):
-            return False
-        self._last_sample_lab = next((n for n in names if n > self._last_sample_lab), names[0])
-        key = RepetitionKey(work.step_id, work.step.epoch, shards.get_bounds())
-        self._samples[key] = pool_step_id
-        self._neighbors.send(self._last_sample_lab, RepetitionRequest(key, is_required=False))
-        return True
+        if names:
+            self._last_sample_lab = next((n for n in names if n > self._last_sample_lab), names[0])
+            self._unsent_samples.append((self._last_sample_lab, pool_step_id, shards))
+            self.send_samples()
+        return bool(names)
+
+    def send_samples(self) -> None:
+        """Send the requests of the steps that have their ids, and drop those of closed steps."""
+        samples, self._unsent_samples = self._unsent_samples, []
+        for name, pool_step_id, shards in samples:
+            work = self._contribution.find_step(pool_step_id)
+            if work and work.step_id:
+                key = RepetitionKey(work.step_id, work.step.epoch, shards.get_bounds())
+                self._samples[key] = pool_step_id
+                self._neighbors.send(name, RepetitionRequest(key, is_required=False))
+            elif work:
+                self._unsent_samples.append((name, pool_step_id, shards))
 
     def handle_reply(self, reply: RepetitionReply) -> None:
         if pool_step_id := self._samples.pop(reply.key, None):
