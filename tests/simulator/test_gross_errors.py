@@ -116,7 +116,7 @@ def test_simulator_finds_a_leader_without_the_gate(monkeypatch):
 @pytest.mark.parametrize("audit_fraction", [0.3, 1])
 def test_other_labs_compute_the_samples_of_a_lab_with_one_host(audit_fraction, gradient_delay):
     options = {"host_count": 1, "audit_fraction": audit_fraction, "gradient_delay": gradient_delay}
-    lab = FaultyLab(3, is_leader=False, is_healthy=True, **options)
+    lab = FaultyLab(3, is_leader=False, is_healthy=True, workers_per_host=2, **options)
     counters = lab.world.counters
     previous = counters.copy()
     assert not lab.finish_run()

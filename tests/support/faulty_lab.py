@@ -29,6 +29,7 @@ class FaultyLab:
         gradient_delay=0,
         host_count=HOST_COUNT,
         audit_fraction=0,
+        workers_per_host=1,
     ):
         scenario = create_scenario(0, member_count)
         run = replace(
@@ -42,9 +43,18 @@ class FaultyLab:
             dataclasses.replace(
                 scenario,
                 run=run,
-                pool_configs=(PoolConfig(workers=host_count, audit_fraction=audit_fraction),)
+                pool_configs=(
+                    PoolConfig(
+                        workers=host_count * workers_per_host, audit_fraction=audit_fraction
+                    ),
+                )
                 * member_count,
-                worker_profile=WorkerProfile(model=FakeModel(0.3), launch_s=0.05, bytes_per_s=1e6),
+                worker_profile=WorkerProfile(
+                    model=FakeModel(0.3),
+                    launch_s=0.05,
+                    bytes_per_s=1e6,
+                    workers_per_machine=workers_per_host,
+                ),
                 latency_s=0.002,
                 bytes_per_s=1e6,
                 job_duration_s=0.0003,
