@@ -4,6 +4,7 @@ The times are those of the 355M model: a gradient takes 3.5 s on links of 1 Gbit
 and 120 cores deliver 128 shards in about 20 s. Bytes and link rates are scaled down together.
 """
 
+import math
 import random
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -124,6 +125,8 @@ class ModelPool:
 
     def get_capacity(self):
         remaining_s = max((end_s for _, _, end_s in self._list_queue()), default=0.0)
+        if self._work and not self._count_cores():
+            remaining_s = math.inf
         throughput = None
         if self._shard_s and self._count_cores():
             rate = self._rate_error * self._count_cores() / self._shard_s
