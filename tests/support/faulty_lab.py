@@ -22,7 +22,14 @@ class FaultyLab:
     """A mesh in which one host of `peer` miscomputes from `step` on, unless `is_healthy`."""
 
     def __init__(
-        self, member_count, is_leader, is_healthy=False, gradient_delay=0, host_count=HOST_COUNT
+        self,
+        member_count,
+        is_leader,
+        is_healthy=False,
+        gradient_delay=0,
+        host_count=HOST_COUNT,
+        audit_fraction=0,
+        workers_per_host=1,
     ):
         scenario = create_scenario(0, member_count)
         run = replace(
@@ -36,8 +43,18 @@ class FaultyLab:
             dataclasses.replace(
                 scenario,
                 run=run,
-                pool_configs=(PoolConfig(workers=host_count, audit_fraction=0),) * member_count,
-                worker_profile=WorkerProfile(model=FakeModel(0.3), launch_s=0.05, bytes_per_s=1e6),
+                pool_configs=(
+                    PoolConfig(
+                        workers=host_count * workers_per_host, audit_fraction=audit_fraction
+                    ),
+                )
+                * member_count,
+                worker_profile=WorkerProfile(
+                    model=FakeModel(0.3),
+                    launch_s=0.05,
+                    bytes_per_s=1e6,
+                    workers_per_machine=workers_per_host,
+                ),
                 latency_s=0.002,
                 bytes_per_s=1e6,
                 job_duration_s=0.0003,
