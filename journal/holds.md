@@ -1,5 +1,7 @@
 # Holds on streamed sums
 
+The [gate for gross errors](gross-error-gate.md) has replaced this design. Commit c352daf4 has its code.
+
 ## The problem
 
 A pool that keeps its sums until the whole assignment is checked cannot overlap the all-reduce with the backward

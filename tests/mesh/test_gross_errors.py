@@ -143,6 +143,20 @@ def test_the_producers_lab_repeats_if_no_other_has_workers(monkeypatch):
     assert len(list_repetitions(producer, step)) == 1
 
 
+def test_a_pool_whose_workers_have_ended_gets_the_repetition(monkeypatch):
+    """It launches workers only for work that it has."""
+    mesh, (peer,) = start_mesh(monkeypatch, 1)
+    step = add_real_outlier(mesh, peer)
+
+    def end_workers(name):
+        if name == "gradient_complete" and mesh.step == step - 1:
+            peer.lab.worker_count = 0
+
+    peer.on_event = end_workers
+    wait_until(mesh, lambda: mesh.step >= step)
+    assert list_repetitions(peer, step) and not peer.lab.worker_count
+
+
 def test_a_gradient_that_no_lab_repeats_is_computed_again(monkeypatch):
     mesh, peers = start_mesh(monkeypatch)
     for peer in peers:

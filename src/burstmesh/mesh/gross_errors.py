@@ -122,10 +122,11 @@ class GrossErrorGate:
                 check.asked_names[-1]
             )
             # The leader's pool still has the step's weights, and the others' may have moved on.
+            # The task's own lab counts even without workers, since it may launch them on demand.
             ranks = [
                 (name == task.lab_name, loads[name], name != own_name, -count, name)
                 for name, count in worker_counts.items()
-                if is_late and count and name not in check.asked_names
+                if is_late and (count or name == task.lab_name) and name not in check.asked_names
             ]
             if ranks:
                 check.asked_names.append(name := min(ranks)[-1])
