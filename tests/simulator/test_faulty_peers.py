@@ -420,7 +420,7 @@ def test_pool_sum_that_changes_in_a_peer(member_count, is_leader, is_decodable, 
 @pytest.mark.parametrize("is_permanent", [False, True])
 @pytest.mark.parametrize("has_second_digest", [False, True])
 def test_sums_from_wrongly_converted_weights_do_not_commit(
-    member_count, is_leader, is_permanent, has_second_digest
+    member_count, is_leader, is_permanent, has_second_digest, caplog
 ):
     simulation = start_simulation(member_count)
     peer, others = select_peer(simulation, is_leader)
@@ -441,7 +441,11 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
         assert not simulation.world.run_until(
             lambda: others[0].committed_step >= wrong_steps[0], 40
         )
-        assert "confirm this peer's weights digest" in others[0].describe_state()
+        if has_second_digest:  # The peer finds its fault before it announces a digest.
+            assert f"the machine of {peer.name} is faulty" in caplog.text
+            assert not others[0].node.replica.fault_count
+        else:
+            assert "confirm this peer's weights digest" in others[0].describe_state()
     else:
         wait_for_step(simulation, 9, others)
         assert not any(other.node.replica.fault_count for other in others)

@@ -44,7 +44,8 @@ def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):
     backups = {peer: (peer.disk.copy_contents(), peer.members_file) for peer in peers}
     for peer in peers:
         peer.start()
-    if has_member_change:
+    if has_member_change:  # The backups can have the gradient of the next step.
+        wait_for_step(simulation, len(simulation.checker.records) + 1, peers)
         simulation.change_members("move", peers[-1].name)
         simulation.world.run_until(lambda: holder.pinned_members_step, 100)
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
