@@ -441,9 +441,8 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
         assert not simulation.world.run_until(
             lambda: others[0].committed_step >= wrong_steps[0], 40
         )
-        if has_second_digest:  # The peer finds its fault before it announces a digest.
+        if has_second_digest:  # The peer keeps restoring itself, and may announce no digest.
             assert f"the machine of {peer.name} is faulty" in caplog.text
-            assert not others[0].node.replica.fault_count
         else:
             assert "confirm this peer's weights digest" in others[0].describe_state()
     else:
