@@ -55,6 +55,7 @@ adds a round. A sample of lowest priority would avoid that, and would never test
 - **A repetition had one attempt.** A required one then never ends if no worker lives as long as a shard takes, which the verifier used to cover. Repetitions now resume from checkpoints.
 - **An unverified host could confirm itself when it was alone.** In seed 288 the faulty host rebooted, the only healthy one was in quarantine, and wrong sums left at `audit_fraction = 1`.
 - **Another lab was asked before the step had its id,** which counted as a refusal. In the demo, 5 of 6 samples then ran on their own host.
+- **Corrupt transfers with two hosts made the peer faulty.** No sender checks its own copy any more, so two faulty senders got a healthy peer restored. It now takes four within one assignment.
 
 ## Options that lost
 

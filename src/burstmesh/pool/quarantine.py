@@ -26,6 +26,8 @@ from burstmesh.transfer.messages import Host
 logger = logging.getLogger(__name__)
 
 RETURN_MATCH_COUNT = 20
+_PEER_FAULT_TRANSFER_COUNT = 4
+"""This many corrupt transfers of one assignment, with several hosts, are the peer's fault."""
 _MAX_HOST_COUNT = 4096
 
 
@@ -51,8 +53,8 @@ class HostMonitor:
         """The step of each host's latest match."""
         self._corrupt_machine_ids: set[str] = set()
         """The machines that have had one corrupt transfer."""
-        self._peer_counterpart_id: str | None = None
-        """The machine that has had one with the peer."""
+        self._peer_counterpart_ids: list[str] = []
+        """The machine of each one with the peer, since the last delivered assignment."""
 
     def is_unverified(self, worker: Worker) -> bool:
         if (is_verified := self._verifications.get(worker.machine_id)) is not None:
@@ -94,6 +96,10 @@ class HostMonitor:
             del self._matched_steps[next(iter(self._matched_steps))]
         self._ledger.set_records(self._ledger.records.remove_quarantines(ended))
 
+    def handle_delivered_assignment(self) -> None:
+        """The peer has received all of its sums intact, so a later corruption is another fault."""
+        self._peer_counterpart_ids.clear()
+
     def add_corrupt_transfer(self, subject: str, ends: Collection[Worker | None]) -> None:
         """A `subject` has contradicted its checksum between `ends`, of which None is the peer.
 
@@ -104,20 +110,18 @@ class HostMonitor:
         description = f"a {subject} contradicts its checksum at {' or '.join(names)}"
         logger.warning("step %d: %s, and is discarded", self._context.step_id.step, description)
         workers = {worker.machine_id: worker for worker in ends if worker}
-        if None in ends:
-            earlier_id = self._peer_counterpart_id
-            self._peer_counterpart_id = next(iter(workers), None)
-            if not workers or earlier_id not in (None, *workers):
-                self._corrupt_machine_ids.discard(earlier_id or "")
-                self._peer_counterpart_id = None
-                self._on_peer_fault(
-                    description + ", after a transfer with another host" * bool(workers)
-                )
-                return
         repeated = [w for w in workers.values() if w.machine_id in self._corrupt_machine_ids]
+        counterpart_ids = self._peer_counterpart_ids
+        if None in ends:
+            counterpart_ids.extend(workers)
+            is_frequent = len(counterpart_ids) >= _PEER_FAULT_TRANSFER_COUNT
+            if not workers or (is_frequent and len(set(counterpart_ids)) > 1):
+                self._corrupt_machine_ids -= set(counterpart_ids)
+                counterpart_ids.clear()
+                suffix = ", after a transfer with another host" if workers else ""
+                self._on_peer_fault(description + suffix)
+                return
         self._corrupt_machine_ids.symmetric_difference_update(workers)
-        if any(worker.machine_id == self._peer_counterpart_id for worker in repeated):
-            self._peer_counterpart_id = None
         self.quarantine_hosts(repeated, f"had two corrupt transfers, the second of a {subject}")
 
     def quarantine_hosts(self, workers: Collection[Worker], reason: str) -> None:

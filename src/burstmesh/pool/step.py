@@ -354,6 +354,7 @@ class PoolStep:
         self.auditor.log_delivery(assignment, gradient_indices)
         if not assignment.undelivered:
             self.context.record_event("pool_done", shards=len(assignment.indices))
+            self._pool.hosts.handle_delivered_assignment()
             self._remove_assignment(assignment)
         for total in totals:
             self._pool.listener.handle_pool_sum(total)
