@@ -23,10 +23,10 @@ Wrong steps in a run, from `python -m benchmarks.faulty_hosts 20 FAULT`: 4 simul
 | `one-core` | 0.10 | 0.05 |
 | `data-dependent` | 5.90 | 2.15 |
 | `stuck-memory` | 10.35 | 9.20 |
-| `intermittent` | 20.20 | 18.75, before the reserved worker counted as load |
+| `intermittent` | 20.20 | 17.05 |
 
 Only the gain for `data-dependent` exceeds the seeds' noise: each sample now tests two hosts instead of one. The canaries are unchanged, and their phase decides the first two rows.
-Before the reserved worker counted as load, those were 0.15 and 0.20.
+Before the reserved worker counted as load, those were 0.15 and 0.20, and the last 18.75.
 
 Seconds of a simulated step, whose shard takes 8 s. Simulated time is deterministic, so each figure is from one run of 12 steps, or of 4 in the last row.
 

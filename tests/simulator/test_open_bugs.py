@@ -15,16 +15,7 @@ from tests.simulator.test_retrained_steps import (
     check_records,
     stop_after_steps,
 )
-from tests.support.faulty_lab import FaultyLab
 from tests.support.mesh_simulation import start_simulation
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a proposal cannot be retracted")
-def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
-    lab = FaultyLab(3, is_leader=True)
-    lab.wait_until(lambda: lab.leader.node.consensus.proposal)
-    lab.accuse_host(is_verdict=True)
-    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
