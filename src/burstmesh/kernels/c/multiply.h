@@ -247,7 +247,8 @@ KERNEL(multiply, "MmmBimmMB") {
     Operand a = {arguments[1].matrix, !(flags & TRANSPOSE_A), true};
     Operand b = {arguments[2].matrix, flags & TRANSPOSE_B, false};
     int64_t rows = e.output.rows, columns = e.output.columns, depth = get_depth(a);
-    Format format = flags & QUANTIZE ? (flags & HAS_7_BITS ? INT7 : INT8) : get_format(b.matrix);
+    Format format = get_format(b.matrix);
+    if (flags & QUANTIZE) format = flags & HAS_7_BITS ? get_7_bit_format() : INT8;
     REQUIRE(rows > 0 && columns > 0 && depth > 0 && depth == get_depth(b));
     REQUIRE(rows == count_lanes(a) && columns == count_lanes(b));
     REQUIRE(b.matrix.is_bf16 || (!a.matrix.is_bf16 && format == FLOAT32));

@@ -8,8 +8,8 @@
 enum { PADDING = 32 }; /* Packed operands have room for a multiple of this in both dimensions. */
 enum { ROTATION_SIZE = 64 }; /* Part of the numerics of INT8: see quantize.h. */
 
-/* INT7 has values up to 63. Only AVX2 packs them differently, for a faster tile. */
-#if LANES == 8
+/* INT7 has values up to 63. AVX2 and AMD's VNNI have a faster tile for pairs of their words. */
+#if LANES == 8 || defined(USE_VNNI)
 typedef enum { FLOAT32, BF16, INT8, INT7, FORMAT_COUNT } Format;
 #else
 typedef enum { FLOAT32, BF16, INT8, FORMAT_COUNT, INT7 = INT8 } Format;
@@ -26,12 +26,19 @@ typedef struct {
 
 INLINE Format get_format(Matrix matrix) { return matrix.is_bf16 ? BF16 : FLOAT32; }
 
+INLINE Format get_7_bit_format(void) {
+#ifdef USE_VNNI /* Intel's byte additions compete with VPDPBUSD for its two ports. */
+    if (!__builtin_cpu_is("amd")) return INT8;
+#endif
+    return INT7;
+}
+
 /* Returns log2 of the number of depths in one vector. */
 INLINE int get_depth_shift(Format format) {
 #if defined(USE_BF16)
-    return format == INT8 ? 2 : format == BF16;
+    return is_integer(format) ? 2 : format == BF16;
 #elif defined(USE_VNNI) || defined(USE_NEON) || defined(USE_AMX)
-    return format == INT8 ? 2 : 0;
+    return is_integer(format) ? 2 : 0;
 #else
     return is_integer(format) + has_byte_pairs(format);
 #endif
