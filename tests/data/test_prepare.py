@@ -151,7 +151,7 @@ def test_resumed_output_is_identical(
     def run_prepare(name: str) -> dict[str, bytes]:
         written_names.clear()
         source, output = tmp_path / "input-*", tmp_path / name
-        prepare_file(source, output, tokenizer_path, held_out_fraction=0.1)
+        prepare_file(source, output, tokenizer_path, held_out_fraction=0.1, allow_duplicates=True)
         return {path.name: path.read_bytes() for path in output.iterdir()}
 
     monkeypatch.setattr(prepare_output, "replace_file", write_until_limit)
@@ -175,7 +175,7 @@ def test_resumed_output_is_identical(
         ("a.txt", b"", "no text in .*a.txt"),
         ("a.jsonl", b'{"text": "a"}\n{"body": "b"}', r"line 2 has no field 'text'.*\['body'\]"),
         ("a.jsonl", b'{"text": 1}', "line 1: field 'text' is int"),
-        ("a.json", b'[{"text": "a"}]', "line 1: expected one JSON object a line"),
+        ("a.jsonl", b'[{"text": "a"}]', "line 1: expected one JSON object a line"),
         ("a.parquet", b"text", "a.parquet: .*Parquet"),
     ],
 )

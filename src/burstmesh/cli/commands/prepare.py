@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 _MAX_LISTED_PARTS = 20
 _MAX_LISTED_LENGTHS = 8
+_MIN_REPORTED_REPEATED_SHARE = 0.05
 
 app = typer.Typer()
 
@@ -33,7 +34,7 @@ def prepare_text(
         list[str] | None,
         typer.Argument(
             metavar="INPUT...",
-            help="Text, JSON Lines or Parquet: files, directories, globs or fsspec URLs.",
+            help="Text, JSON, CSV or Parquet: files, directories, globs or fsspec URLs.",
         ),
     ] = None,
     tokenizer: Annotated[
@@ -43,7 +44,7 @@ def prepare_text(
         int | None, typer.Option(min=257, help="Train a new BPE tokenizer of this size instead.")
     ] = None,
     field: Annotated[
-        str | None, typer.Option(help="The JSON or Parquet field. Default: text, or messages.")
+        str | None, typer.Option(help="The field or column. Default: text, or messages.")
     ] = None,
     text_format: Annotated[
         TextFormat | None,
@@ -79,6 +80,9 @@ def prepare_text(
         list[str] | None,
         typer.Option(metavar="FIELD", help="Let the chat template omit this field of a message."),
     ] = None,
+    allow_duplicates: Annotated[
+        bool, typer.Option("--allow-duplicates", help="Accept inputs that have the same text.")
+    ] = False,
     part: Annotated[
         str | None,
         typer.Option(metavar="I/N", help="Be one of N jobs that share the output directory."),
@@ -109,7 +113,9 @@ def prepare_text(
     if math.isnan(held_out_fraction):
         raise InputError("--held-out-fraction is not a number")
     share = None if part is None else Share(*_parse_part(part))
-    files, is_legacy = list_inputs(inputs, output) if inputs else InputListing(list_sample_files())
+    files, is_legacy = (
+        list_inputs(inputs, output, text_format) if inputs else InputListing(list_sample_files())
+    )
     if not sample:
         check_distinct_inputs(files)
     options = PrepareOptions(
@@ -123,6 +129,7 @@ def prepare_text(
         chat_template=chat_template,
         allow_unknown=allow_unknown,
         allow_omitted=tuple(allow_omitted or ()),
+        allow_duplicates=allow_duplicates,
     )
     if threads:
         os.environ["RAYON_NUM_THREADS"] = str(threads)
@@ -133,7 +140,7 @@ def prepare_text(
     if isinstance(state, PendingShares):
         _print_pending_shares(state)
         return
-    _print_notes(state)
+    _print_notes(state, allow_duplicates)
     directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
     source = resolve_path("", Path(source)) if os.path.exists(source) else source
@@ -171,9 +178,18 @@ def _print_pending_shares(pending: "PendingShares") -> None:
         )
 
 
-def _print_notes(state: "PrepareState") -> None:
+def _print_notes(state: "PrepareState", allows_duplicates: bool) -> None:
+    from burstmesh.data.repeated_text import estimate_repeated_share
+
     if skipped_count := sum(group.skipped_record_count for group in state.groups):
         print(f"warning: skipped {skipped_count:,} malformed records", file=sys.stderr)
+    share = estimate_repeated_share(state.parts)
+    if share >= _MIN_REPORTED_REPEATED_SHARE and not allows_duplicates:
+        print(
+            f"warning: about {share:.0%} of the documents repeat an earlier one, so an epoch "
+            "trains on them repeatedly; look for copied inputs, or set --allow-duplicates",
+            file=sys.stderr,
+        )
     spelled_count = sum(part.spelled_token_count for part in state.parts)
     if spelled_count and not state.options.keep_special_tokens:
         print(
