@@ -73,3 +73,23 @@ payload, once for a whole broadcast. The existing jobs that merge and hash decod
 It gains 1.12x for 1 to 4% of the peer's CPU time, so it is kept. It is always on: a rule that codes only behind a backlog was not worth its code.
 Its effect at 1,000 Mbit/s was not timed by itself. Coded copies wait in the send queues, which can add two thirds of a gradient to a peer's memory.
 The simulators' chunks are too small to be coded, except in one test.
+
+## The gap to the entropy
+
+`python -m benchmarks.numerics.entropy DIRECTORY STEP`, on a Llama of 10M parameters and width 512 with Muon, int8 and the delay, 110 steps after its warm-up. A step had 128 sequences of English.
+The last column is from two steps later.
+
+| Bits a value of the finished gradient | Resolution 16 | 4 |
+|---|---|---|
+| Packed | 5.81 | 4.26 |
+| Coded, with each plane in bytes of its own | 5.11 | 3.58 |
+| **With both bits of four values in a byte** | 5.05 | 3.53 |
+| Also a Huffman table for the widths alone | 5.04 | 3.51 |
+| Also three tables, chosen by a block's large values | 5.02 | 3.49 |
+| Three planes, two values in a byte, and a table for the widths | 4.98 | 3.52 |
+| Entropy, given a block's width | 4.91 | 3.37 |
+| Entropy, given the scales of a value's row and column for free | 4.76 | 3.22 |
+
+The gap was 0.2 bits, or 3.9% and 6.2%. The bold row exchanges half-bytes between two words, so it costs no time, and leaves 2.8% and 4.5%.
+The other rows were only computed. The third plane would double the bytes that Zstandard codes, for 1.4% at most, on peers whose CPU is scarcer than that.
+Scales would need an arithmetic coder. Resolution 4 saves 30%, so `plan` says when that pays.

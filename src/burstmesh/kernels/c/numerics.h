@@ -30,9 +30,9 @@ KERNEL(check_packed, "bi") {
     RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK_SIZE) ? 0 : MALFORMED);
 }
 
-/* For the entropy coding of mesh/sum_coding.py. A split buffer holds the widths, then each of the
+/* For the entropy coding of mesh/sum_coding.py. A split buffer holds the widths, then the
  * CODED_PLANES planes below the sign of all blocks that have them, XORed with the sign, and then
- * the other planes. */
+ * the other planes. A coded byte has both bits of four values, since those bits are correlated. */
 enum { CODED_PLANES = 2 };
 typedef uint64_t Plane __attribute__((aligned(1), may_alias));
 
@@ -45,7 +45,6 @@ INLINE int64_t count_coded_blocks(const uint8_t *widths, int64_t block_count) {
 /* Copies the planes from `packed` to `coded` and `others`, or back. */
 INLINE void move_planes(const uint8_t *widths, int64_t block_count, Plane *packed, Plane *coded,
                         Plane *others, bool is_split) {
-    const int64_t coded_count = count_coded_blocks(widths, block_count);
     for (int64_t block = 0; block < block_count; block++) {
         const int width = widths[block], is_coded = width > CODED_PLANES;
         const int low_count = width - is_coded * (CODED_PLANES + 1);
@@ -55,11 +54,14 @@ INLINE void move_planes(const uint8_t *widths, int64_t block_count, Plane *packe
         if (is_coded) {
             const uint64_t sign = is_split ? packed[width - 1] : others[low_count];
             *(is_split ? others + low_count : packed + width - 1) = sign;
-            FOR_EACH(i, CODED_PLANES)
-                if (is_split) coded[i * coded_count] = packed[low_count + i] ^ sign;
-                else packed[low_count + i] = coded[i * coded_count] ^ sign;
+            const Plane *source = is_split ? packed + low_count : coded;
+            uint64_t first = source[0] ^ is_split * sign, second = source[1] ^ is_split * sign;
+            const uint64_t changes = (first >> 4 ^ second) & 0x0f0f0f0f0f0f0f0f;
+            Plane *target = is_split ? coded : packed + low_count;
+            target[0] = first ^ changes << 4 ^ !is_split * sign;
+            target[1] = second ^ changes ^ !is_split * sign;
         }
-        packed += width, others += low_count + is_coded, coded += is_coded;
+        packed += width, others += low_count + is_coded, coded += CODED_PLANES * is_coded;
     }
 }
 
