@@ -128,6 +128,13 @@ def test_muon_lengthens_the_optimizer_pass(tmp_path, resolution):
     assert adamw["step_s"] < muon["step_s"] < adamw["step_s"] + 4
 
 
+@pytest.mark.parametrize(("peer_mbit", "verdict"), [(50, "pays"), (50_000, "does not pay")])
+def test_coarse_resolution_pays_only_on_slow_links(tmp_path, peer_mbit, verdict):
+    path = write_run(tmp_path, model=MODEL_355M, optimizer={"name": "muon", "gradient_delay": 1})
+    result = run_cli("plan", path, "--peers=4", "--gflops=100", f"--peer-mbit={peer_mbit}")
+    assert f"gradient_resolution = 4 {verdict}:" in result.stdout
+
+
 def test_finer_resolution_lengthens_the_transfers(tmp_path):
     settings = {"model": MODEL_355M, "batch": {"sequences": 32}}
     coarse, fine = (

@@ -79,7 +79,7 @@ def load_run_config(
     _wrap_single_patterns(table)
     run = convert_table(table, RunConfig, path)
     if "gradient_resolution" not in table.get("optimizer", {}):
-        run = _set_resolution(run, get_default_resolution(run))
+        run = set_resolution(run, get_default_resolution(run))
     if run.seed >= 2**64:  # MessagePack's limit, which msgspec.Meta cannot express.
         raise InputError(f"{path}: seed = {run.seed} must be below 2^64")
     if problem := _find_model_problem(run.model) or find_declaration_problem(run):
@@ -110,7 +110,7 @@ def adopt_numerics_version(run: RunConfig, stored_run: RunConfig) -> RunConfig:
     adopted = replace(run, numerics_version=stored_run.numerics_version)
     resolutions = run.optimizer.gradient_resolution, stored_run.optimizer.gradient_resolution
     if resolutions == (get_default_resolution(run), get_default_resolution(adopted)):
-        return _set_resolution(adopted, get_default_resolution(adopted))
+        return set_resolution(adopted, get_default_resolution(adopted))
     return adopted
 
 
@@ -122,7 +122,7 @@ def adopt_pinned_commit(run: RunConfig, stored_run: RunConfig) -> RunConfig:
     return replace(run, model=replace(run.model, init_from=source))
 
 
-def _set_resolution(run: RunConfig, resolution: int) -> RunConfig:
+def set_resolution(run: RunConfig, resolution: int) -> RunConfig:
     return replace(run, optimizer=replace(run.optimizer, gradient_resolution=resolution))
 
 

@@ -30,6 +30,8 @@ INT8_EVIDENCE = (
     '  Longer runs are untested. Fine-tune in "mixed".'
 )
 """See docs/internals/accuracy.md."""
+COARSE_TOKEN_RATIO = 1.05
+"""Muon's tokens for an equal loss at `gradient_resolution = 4`, over those at 16 (same page)."""
 
 app = typer.Typer()
 
@@ -100,6 +102,7 @@ def print_plan(
 ) -> None:
     """Predict a run's memory, traffic, disk use, step time and cost. It reads no corpus."""
     from burstmesh.config.amendments import list_phases
+    from burstmesh.config.loader import set_resolution
     from burstmesh.config.peer import StorageConfig, load_peer_config
     from burstmesh.config.pretrained import pin_revision
     from burstmesh.data.parallel import get_core_count
@@ -189,6 +192,11 @@ def print_plan(
     # --gflops alone says nothing about the difference between the precisions.
     compared = speeds if has_int8 and (int8_gflops or not gflops) else {}
     by_precision = {key: predict_with_settings(replace(run, precision=key)) for key in compared}
+    step_s_by_resolution = {
+        resolution: predict_with_settings(set_resolution(phases[-1].settings, resolution)).step_s
+        for resolution in (16, 4)
+        if run.optimizer.name == "muon" and run.precision != "full"
+    }
     prediction = predictions[-1]
     run_s = sum(len(phase.steps) * p.step_s for phase, p in zip(phases, predictions, strict=True))
     storage = load_peer_config(run_path).storage if run_path.is_dir() else StorageConfig()
@@ -216,6 +224,7 @@ def print_plan(
             "prediction": prediction,
             "run_s": run_s,
             "step_s_by_precision": {key: value.step_s for key, value in by_precision.items()},
+            "step_s_by_resolution": step_s_by_resolution,
             "simulated_step_s": simulated_times,
         }
         print(msgspec.json.encode(result).decode())
@@ -235,6 +244,8 @@ def print_plan(
     if simulated_times:
         print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
     _print_core_use(prediction, int(sum(worker_counts)))
+    if step_s_by_resolution:
+        _print_resolutions(*step_s_by_resolution.values())
     if by_precision:
         _print_precisions(by_precision, speeds, run.precision)
 
@@ -344,6 +355,15 @@ def _print_core_use(prediction: "Prediction", worker_count: int) -> None:
     link_wait_s = prediction.roofline_s - prediction.forward_s - prediction.backward_s
     if link_wait_s > NOTABLE_IDLE_SHARE * prediction.roofline_s:
         print(f"  Warning: all cores wait for links for at least {link_wait_s:.2f} s of each step.")
+
+
+def _print_resolutions(fine_s: float, coarse_s: float) -> None:
+    verdict = "pays" if fine_s > COARSE_TOKEN_RATIO**2 * coarse_s else "does not pay"
+    print(
+        f"\ngradient_resolution = 4 {verdict}: a step takes {coarse_s:.2f} s, and {fine_s:.2f} s "
+        f"at 16.\n  It needs about {COARSE_TOKEN_RATIO - 1:.0%} more tokens, so it must gain twice "
+        "as much."
+    )
 
 
 def _print_precisions(
