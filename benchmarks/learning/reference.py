@@ -27,6 +27,7 @@ from burstmesh.training.versions import WeightVersion
 VOCAB_SIZE = 2048
 SHAPES = {
     "2m": {"layers": 4, "width": 192, "heads": 3, "ffn_width": 512, "context_length": 256},
+    "1m": {"layers": 4, "width": 128, "heads": 2, "ffn_width": 384, "context_length": 256},
     "240k": {"layers": 2, "width": 64, "heads": 2, "ffn_width": 192, "context_length": 128},
 }
 
@@ -49,6 +50,7 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
             "learning_rate": trial.rate,
             "betas": [trial.beta1, 0.95],
             "momentum": trial.momentum,
+            "muon_precision": trial.muon_precision,
             "clip_norm": trial.clip_norm,
             "gradient_delay": int(trial.delay == "always"),
             "gradient_resolution": trial.resolution,
@@ -58,7 +60,7 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
         },
         "evaluation": {
             "files": [f"{corpus_directory}/held-out-*.npy"],
-            "interval_steps": 500,
+            "interval_steps": 200,
             "sequences": 1024,
         },
     }
@@ -71,6 +73,9 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
 
 def run_trial(directory: Path, trial: Trial) -> None:
     """Append the result to results.jsonl in `directory`, which holds the corpus."""
+    for key in ("adamw_rate_factor", "delay_steps", "backward_bits", "head_threshold"):
+        if getattr(trial, key) != getattr(Trial, key):
+            raise SystemExit(f"only benchmarks.learning.pytorch can change {key}")
     if trial.prediction != 1:  # No setting selects this, and the process ends afterward.
         predict_buffer = WeightVersion.predict_buffer
 

@@ -16,6 +16,13 @@ class Trial:
     clip_norm: float = 1.0
     resolution: int = 16
     precision: str = "mixed"
+    muon_precision: str = "bf16"
+    adamw_rate_factor: float = 1.0
+    """This and the next three are experiments, which only pytorch.py has."""
+    delay_steps: int = 1
+    backward_bits: int = 8
+    head_threshold: float = 0.0
+    """The probability below which the head's backward pass samples the tokens."""
     model: str = "2m"
     """For the reference trainer. "240k" with 16 `sequences` screens ideas 25 times as fast."""
     steps: int = 2000

@@ -4,7 +4,9 @@ import math
 
 import numpy as np
 import pytest
+import torch
 
+from benchmarks.learning import emulation
 from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.errors import InputError
 from burstmesh.kernels.isa import get_supported_isas
@@ -186,3 +188,17 @@ def test_amendment_needs_muon(tmp_path):
     amendments = [{"from_step": 2, "optimizer": {"muon_precision": "int8"}}]
     with pytest.raises(InputError, match=r"from_step = 2\): optimizer.muon_precision needs"):
         create_run(tmp_path, amendments=amendments)
+
+
+@pytest.mark.parametrize("shape", [(128, 512), (576, 192)])
+def test_emulation_of_the_learning_benchmark_has_the_errors_of_the_kernels(shape):
+    values = create_matrix(shape, decay=0.7).astype(np.float32)
+    expected, native = compute_exact_direction(values), compute_direction(values)
+    wide = torch.from_numpy(values if shape[0] < shape[1] else values.T.copy())
+    emulated = emulation.orthogonalize_int8(wide[None])[0].numpy()
+    error = np.linalg.norm((emulated if shape[0] < shape[1] else emulated.T) - expected)
+    assert error == pytest.approx(np.linalg.norm(native - expected), rel=0.1)
+    native = decode_values(round_values(encode_values(native, True))[1]).reshape(shape)
+    emulated = emulation.compute_direction(torch.from_numpy(values)[None], "int8")[0].numpy()
+    error = np.linalg.norm(emulated / (0.2 * math.sqrt(max(shape))) - expected)
+    assert error == pytest.approx(np.linalg.norm(native - expected), rel=0.02)
