@@ -5,7 +5,7 @@ one shared queue when it has finished its last, so a slow stream carries less. A
 stream 0 sends payloads there whenever no message is waiting.
 
 On a peer, the first large payload in either direction moves the TLS streams that carry payloads to
-the bulk threads.
+the bulk thread.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from typing import Any
 import msgspec
 
 from burstmesh.errors import ProtocolError
-from burstmesh.net.bulk_threads import BulkThreads
+from burstmesh.net.bulk_thread import BulkThread
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
 from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
@@ -54,7 +54,7 @@ class SocketLink:
         on_close: Callable[["SocketLink"], None],
         *,
         is_outbound: bool,
-        bulk_threads: BulkThreads | None,
+        bulk_thread: BulkThread | None,
     ) -> None:
         self.remote = remote
         self.close_reason: str | None = None
@@ -93,8 +93,8 @@ class SocketLink:
         self._on_close = on_close
         self._messages, self._payloads = FrameQueue(), FrameQueue()
         self._payload_streams: list[Stream] = []
-        self._bulk_threads = bulk_threads
-        """None if the streams stay on the event thread, and once they have left it."""
+        self._bulk_thread = bulk_thread
+        """None if the streams stay on the event thread."""
         self._has_bulk_data = self._has_new_payloads = False
         self._is_flush_scheduled = False
         self._timer = self.loop.call_later(protocol.timeout_s, self.abort, "connecting timed out")
@@ -116,15 +116,17 @@ class SocketLink:
         self, stream_index: int, connection: Connection, certificate: RemoteCertificate
     ) -> None:
         parser = FrameParser(self.protocol, self.on_credential_update is not None)
-        self.streams[stream_index] = Stream(self, connection, parser)
+        stream = self.streams[stream_index] = Stream(self, connection, parser)
         self.certificates.append(certificate)
+        if self.is_open:
+            self._start_stream(stream, carries_payloads=True)
 
     def open(self, timeout_s: float) -> None:
         control = self.streams[0]
         control_socket = control.connection.socket
         self.is_same_host = is_local(control_socket)
         if self.is_same_host:
-            self._bulk_threads = None  # Without TLS, a payload takes one system call.
+            self._bulk_thread = None  # Without TLS, a payload takes one system call.
         else:
             if self.protocol.avoids_bbr:
                 avoid_bbr(control_socket)
@@ -135,24 +137,27 @@ class SocketLink:
             elif ipaddress.ip_address(self.local_host).is_loopback:
                 self.local_host = find_network_host() or self.local_host
         self.is_open = True
-        self._payload_streams = [s for s in self.streams.values() if s is not control] or [control]
         control.writer.queues.append(self._messages)
-        for stream in self._payload_streams:
-            stream.writer.queues.append(self._payloads)
         for stream in self.streams.values():
-            # A worker's messages can announce sums in shared memory.
-            is_bulk = stream in self._payload_streams or self.remote.role == "worker"
-            stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
-            stream.reader.start_reading()
+            self._start_stream(stream, stream is not control or len(self.streams) == 1)
         self._timer.cancel()
         self._timer = self.loop.call_later(
             timeout_s / TICKS_PER_TIMEOUT, self._check_streams, timeout_s
         )
         if self.remote.role == "worker":
             self.set_expiry(min(certificate.expiry_time for certificate in self.certificates))
-        self._schedule_flush()
         if not self.is_standby:
             self.activate()
+
+    def _start_stream(self, stream: Stream, carries_payloads: bool) -> None:
+        if carries_payloads:
+            self._payload_streams.append(stream)
+            stream.writer.queues.append(self._payloads)
+        # A worker's messages can announce sums in shared memory.
+        is_bulk = carries_payloads or self.remote.role == "worker"
+        stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
+        stream.reader.start_reading()
+        self._schedule_flush()
 
     def activate(self) -> None:
         """Pass an open link to its handler."""
@@ -251,7 +256,7 @@ class SocketLink:
             stream.close()
         self._final_sent_bytes, self._final_received_bytes = self.sent_bytes, self.received_bytes
         self.streams, self._payload_streams, self._payload_bytes = {}, [], 0
-        self._messages = FrameQueue()  # A writer on a bulk thread still sends the last ones.
+        self._messages = FrameQueue()  # A writer on the bulk thread still sends the last ones.
         self._payloads.clear()
         self._on_close(self)  # The handler receives a standby before it loses this link.
         if self._is_announced or (self.is_outbound and not self.is_standby):
@@ -263,7 +268,7 @@ class SocketLink:
                 self.successor.deliver_message(message, payload)
                 return
             self.activate()
-        if self._bulk_threads and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
+        if not self._has_bulk_data and len(payload) >= MIN_BULK_PAYLOAD_BYTES:
             self._has_bulk_data = True
             self._schedule_flush()
         if self.on_credential_update and isinstance(message, CredentialUpdate):
@@ -295,10 +300,10 @@ class SocketLink:
 
     def _flush_streams(self) -> None:
         self._is_flush_scheduled = False
-        if self._bulk_threads and self._has_bulk_data:
+        if self._bulk_thread and self._has_bulk_data:
             for stream in self._payload_streams:
-                stream.move_to_threads(self._bulk_threads)
-            self._bulk_threads = None
+                if stream.reader.loop is self.loop:
+                    stream.move_to_thread(self._bulk_thread)
         has_payloads, self._has_new_payloads = self._has_new_payloads, False
         for index, stream in self.streams.items():
             if self.is_open and (has_payloads or index == 0):
