@@ -51,6 +51,13 @@ def restore_live_backup(has_member_change, is_noisy=False, worker_counts=None):
         simulation.change_members("move", peers[-1].name)
         simulation.world.run_until(lambda: holder.pinned_members_step, 100)
     wait_for_step(simulation, len(simulation.checker.records) + 2, peers)
+
+    def has_holder_every_step():
+        """A step that no backup has is given up, and the fence then takes its slot."""
+        has_votes = any(peer.node and peer.node.consensus.state.accepted for peer in peers)
+        return holder.committed_step == len(simulation.checker.records) and not has_votes
+
+    assert simulation.world.run_until(has_holder_every_step, 30)
     for peer in peers:
         peer.stop(loses_power=True)
     contents = backups[holder][0] | {"log": holder.disk.copy_contents()["log"]}
