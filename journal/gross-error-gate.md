@@ -80,6 +80,15 @@ Three modelled labs of `tests/support/lab_model.py`, of which one restarts once 
 
 **Wrong guess:** that withdrawals were the only cause. The two other labs each had two assignments on a saturated link, and the leader excluded that link as stalled.
 
+Two labs of four throttled hosts on real processes, with chats whose answers have 400 words (20%) or one, against a control with equal answers. Seconds a step, over 8 steps:
+
+| | Equal answers | Unequal answers | Speed over the control's |
+|---|---|---|---|
+| c352daf4, one run | 3.57 | 6.55 | 0.55 |
+| The gate, three runs | 3.94, 4.72, 3.73 | 3.73, 3.52, 3.35 | 1.06, 1.34, 1.12 |
+
+All ran on three cores of a loaded machine, and a test shared them during the second control. Unequal answers have fewer targets on average, and took 4 to 8% less CPU time.
+
 ## What it gives up
 
 A slight error in the first chunks of a late lab now commits, where a new epoch used to replace them. With a wrong constant in GELU's derivative and a worker paused after
