@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import os
 import signal
 import subprocess
 import sys
@@ -8,7 +10,11 @@ from functools import partial
 import pytest
 import uvloop
 
-from burstmesh.net.runtime import AsyncioRuntime
+from burstmesh.errors import ProtocolError
+from burstmesh.kernels.selected import kernels
+from burstmesh.net.runtime import OPTIMIZER_NICENESS, AsyncioRuntime, run_process
+from burstmesh.training.batches import batch_kernels, compute_hashes
+from burstmesh.training.record import hash_bytes
 from tests.support.links import wait_until
 
 BLOCKED_PROCESS = """
@@ -100,3 +106,33 @@ def test_signal_during_the_shutdown_discards_the_result():
 def test_sigterm_before_the_event_loop_closes_cancels_an_upgrade():
     command = [sys.executable, "-c", SIGNAL_BEFORE_LOOP_CLOSES]
     assert subprocess.check_output(command, text=True) == "None\n"
+
+
+def list_thread_priorities():
+    priorities = set()
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):
+            priorities.add(os.getpriority(os.PRIO_PROCESS, int(thread_id)))
+    return priorities
+
+
+def test_a_long_batch_of_the_optimizer_has_a_lower_priority_than_its_thread():
+    data, is_seen, niceness = bytes(1 << 25), threading.Event(), os.nice(0)
+
+    def hash_until_seen():
+        while True:
+            assert compute_hashes([[data]]) == [hash_bytes(data)]
+            if is_seen.is_set():
+                break
+        with pytest.raises(ProtocolError), batch_kernels():
+            kernels.check_packed(data, 64)
+        return os.nice(0)
+
+    async def observe_job(runtime):
+        results = asyncio.Queue()
+        runtime.submit("direction-3", hash_until_seen, results.put_nowait)
+        await wait_until(lambda: min(19, niceness + OPTIMIZER_NICENESS) in list_thread_priorities())
+        is_seen.set()
+        return await results.get()
+
+    assert run_process(observe_job) == niceness

@@ -13,6 +13,7 @@ from typing import Any, NoReturn, TypeAlias
 
 import uvloop
 
+from burstmesh.kernels.selected import kernels
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.runtime import ResultT, Timer
 
@@ -20,6 +21,10 @@ EventListener: TypeAlias = Callable[[str, int, dict[str, Any]], None]
 
 SHUTDOWN_TIMEOUT_S = 5.0
 """How long `run_process` waits for the main coroutine's clean-up."""
+OPTIMIZER_QUEUES = ("state-", "direction-")
+OPTIMIZER_NICENESS = 10
+"""That of those queues' long batches of kernels, since other labs wait for a peer's transfers. With
+19, any other busy process would almost stop the optimizer (journal/peer-data-path.md)."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
 
 
@@ -111,6 +116,8 @@ class AsyncioRuntime:
 
     def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
         self._cpu_clock_ids.append(time.pthread_getcpuclockid(threading.get_ident()))
+        if threading.current_thread().name.startswith(OPTIMIZER_QUEUES):
+            kernels.set_background_niceness(OPTIMIZER_NICENESS)
         while (job := jobs.get()) and not self._is_stopped:
             job()
             del job  # An idle thread must not keep the last job's buffers alive.
