@@ -5,7 +5,7 @@ import pytest
 from benchmarks.harness import nat
 from tests.support.deployment import get_relays
 from tests.support.meshes import wait_until
-from tests.support.running_peers import get_status, kill_peer, wait_for_progress
+from tests.support.running_peers import get_status, kill_peer, wait_for_progress, wait_for_status
 from tests.support.runs import run_cli
 
 pytestmark = pytest.mark.skipif(not nat.is_supported(), reason="needs root and nftables")
@@ -66,4 +66,21 @@ def test_blocked_direct_path_falls_back_to_the_relay_before_the_link_times_out(d
         for text in outputs
     )
     wait_until(lambda: "no SYN has passed" in (get_status(b).members[0].punch_error or ""))
+    deployment.check_reference()
+
+
+def test_members_with_closed_ports_punch_until_a_port_opens(deployment):
+    internet = deployment.cleanups.enter_context(nat.Internet())
+    routers = {name: internet.add_router("dropping firewall") for name in "ab"}
+    hosts = {name: internet.add_host(routers.get(name)) for name in "rab"}
+    deployment.command_prefixes = {n: host.namespace.command_prefix for n, host in hosts.items()}
+    deployment.run_init(*(f"--peer={name}={host.address}:7000" for name, host in hosts.items()))
+    r, a, b = (deployment.start_peer(name, worker_count=int(name == "r")) for name in "rab")
+    wait_until(lambda: list_punched(a) == ["b"] and list_punched(b) == ["a"])
+    wait_for_progress(r, a, b)
+    nat.run_in_namespace(routers["a"], "nft", "flush ruleset")
+    wait_for_status(
+        a, lambda s: all(m.is_reachable and not (m.relay or m.is_punched) for m in s.members)
+    )
+    wait_for_progress(r, a, b)
     deployment.check_reference()

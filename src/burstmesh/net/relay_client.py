@@ -38,7 +38,7 @@ STANDBY_RETRY_S = 5.0
 """A route that has failed gets no standby link for this long."""
 MIN_BACKOFF_S = 30.0
 MAX_BACKOFF_S = 3600.0
-"""A link that has lasted this long resets the backoff of its route."""
+"""A link resets the backoff of its route after this long, or after ten times that backoff."""
 DUPLICATE_RELAY_PREFIX = "it is the same relay as"
 
 
@@ -52,7 +52,7 @@ class Backoff:
     """The first failure has no delay, since it is usually the other member's restart."""
 
     def record_failure(self, now: float, link_age_s: float) -> None:
-        delay_s = self.delay_s if link_age_s < MAX_BACKOFF_S else 0.0
+        delay_s = self.delay_s if link_age_s < min(MAX_BACKOFF_S, 10 * self.delay_s) else 0.0
         self.failure_time, self.retry_time = now, now + delay_s
         self.delay_s = min(MAX_BACKOFF_S, max(MIN_BACKOFF_S, 2 * delay_s))
 

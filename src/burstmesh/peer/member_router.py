@@ -33,7 +33,7 @@ class MemberRouter:
         self._relay_server = network.relay_server
         self._scaler = StreamScaler(node.neighbors, network)
         self._indirect_ticks: dict[str, int] = {}
-        """For how long each other member has had no direct link."""
+        """For how long each other member has had no link to an open port."""
         self._usable_names: set[str] = set()
         """The members that have an address, and a direct link to this peer."""
         self._relay_names: set[str] = set()
@@ -59,22 +59,21 @@ class MemberRouter:
             self._report_approval()
             members = self._node.membership.pinned_members
             routes = neighbors.get_relay_names()
-            direct_names = set(neighbors.list_names()).difference(routes)
             links = filter(None, map(neighbors.get_link, neighbors.list_names()))
             statistics = {link: link.get_statistics() for link in links}
-            punched_names = {k.remote.name for k, item in statistics.items() if item.is_punched}
+            direct_names = {
+                k.remote.name for k, s in statistics.items() if not (s.relay_name or s.is_punched)
+            }
             increment = not self._node.links.dialer.is_congested
             self._indirect_ticks = {
                 name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + increment
                 for name in {member.name for member in members} - {neighbors.name}
             }
-            self._usable_names = (direct_names - punched_names) & {
-                m.name for m in members if m.address
-            }
+            self._usable_names = direct_names.intersection(m.name for m in members if m.address)
             # A relay in use stays, since its circuits end with the registration.
             self._relay_names = set(routes.values())
             for name, tick_count in self._indirect_ticks.items():
-                if tick_count >= REROUTE_TICK_COUNT / 2 or name in punched_names:
+                if tick_count >= REROUTE_TICK_COUNT / 2:
                     self._relay_names.update(self._select_relays(name))
             self._dial_second_routes()
             self._detect_silent_relays(routes)
