@@ -46,7 +46,6 @@ def test_the_widest_sums_flow_through_the_smallest_cap_without_any_fallback(fan_
         cap_bytes=cap_bytes,
         get_bits=lambda _: MAX_SHARD_BITS,
         fan_in=fan_in,
-        has_earlier_norms=True,
     )
     assert simulated.run_step() < 2 * SHARD_S
     assert simulated.counters["group"] == 1
@@ -91,7 +90,6 @@ def test_totals_that_a_node_has_released_are_added_again_when_its_parent_dies():
         stripes=1,
         plan={"sum_bytes": 80 << 20},
         cap_bytes=2 * 10**9,
-        has_earlier_norms=True,
     )
     simulated.start_step()
     simulated.advance_time(0.3 * SHARD_S)
@@ -240,10 +238,10 @@ def test_an_audit_ends_although_the_only_other_worker_is_throttled():
     simulated = SimulatedPool(1, workers=2, profile={"workers_per_machine": 2}, audit_fraction=1)
     simulated.start_step()
     simulated.wait_until(simulated.get_computing_workers)
-    (spare,) = set(simulated.launcher.workers.values()) - set(simulated.get_computing_workers())
+    spare = simulated.get_worker(simulated.pool.step.scheduler.audit_tasks[0].role.worker)
     simulated.apply_fault(spare, "slowed")
     simulated.finish_step(max_stall_s=12 * SHARD_S)
-    assert simulated.counters["verification"]
+    assert simulated.counters["audit_match"]
 
 
 def test_an_aggregator_with_a_small_cap_keeps_to_the_fan_in():

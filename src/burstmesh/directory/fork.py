@@ -69,7 +69,7 @@ from burstmesh.directory.approval_files import (
 )
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
 from burstmesh.directory.digest_comments import format_source_comments
-from burstmesh.directory.host_evidence import copy_latest_evidence
+from burstmesh.directory.fault_record_file import copy_fault_records
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
@@ -227,7 +227,7 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
-            copy_latest_evidence(source, directory, find_copy_directory(source))
+            copy_fault_records(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
                 run = replace(identity.run, data=replace(identity.run.data, manifest=manifest))
@@ -531,7 +531,8 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     history = read_amendment_history(stored.path)
     ending_list = read_ending_list(stored.path, history)
     step, amendments = history.step, history.amendments if ending_list is None else ending_list
-    vote = votes.accepted[1] if votes.accepted and votes.accepted[1].step > step else None
+    accepted = votes.accepted_record
+    vote = accepted if accepted and accepted.step > step else None
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
     is_lone = not has_other_members(log, member_count)
     # A catch-up leaves a losing vote, and a corrupt tail may have had that step's chosen record.

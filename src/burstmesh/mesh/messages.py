@@ -11,10 +11,11 @@ from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
-from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.capacity import Throughput
 from burstmesh.pool.usage import PoolUsage
+from burstmesh.training.norm_summary import NormSummary, RepetitionResult
 from burstmesh.training.partial import StepId
+from burstmesh.training.record import ControlEntry, SlotId
 from burstmesh.training.shards import ChunkSet
 
 ShardRange: TypeAlias = tuple[Index, Index]
@@ -66,31 +67,6 @@ class Plan(Message, frozen=True):
         return list(dict.fromkeys(a.name for a in self.assignments if not a.is_probe))
 
 
-HoldId: TypeAlias = tuple[str, int]
-"""The holder's name, and a number that none of its other processes uses."""
-
-Withdrawal: TypeAlias = tuple[str, int]
-"""A member's name and an epoch. No lower epoch may have a sum that the member sent before this."""
-
-ContributorId: TypeAlias = tuple[str, int]
-"""A member's name, and the epoch of its `Withdrawal` when it sent a sum, or 0 if it had none."""
-
-
-class HoldSet(msgspec.Struct, frozen=True, array_like=True):
-    """The holds on one epoch of a step that the sender knows. See `StepHolds`."""
-
-    open_ids: frozenset[HoldId] = frozenset()
-    released_ids: frozenset[HoldId] = frozenset()
-    contributor_ids: frozenset[ContributorId] = frozenset()
-    """Those of the sums that have entered the epoch."""
-    withdrawals: frozenset[Withdrawal] = frozenset()
-    """The highest one of each member. Unlike the other fields, they apply across epochs."""
-
-    def __repr__(self) -> str:
-        """The ids are sorted, so that a simulator's trace does not depend on PYTHONHASHSEED."""
-        return f"HoldSet{tuple(map(sorted, msgspec.structs.astuple(self)))}"
-
-
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""
 
@@ -101,7 +77,7 @@ class PoolSum(Message, frozen=True):
     weights_digest: bytes
     """Of the weights that the sender's workers received."""
     epoch: int
-    holds: HoldSet
+    summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
 
@@ -114,9 +90,38 @@ class FinishedChunk(Message, frozen=True):
     digest: bytes
     """The packed sum's hash when the chunk was finished."""
     epoch: int
-    holds: HoldSet
+    summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
+
+
+class RepetitionKey(msgspec.Struct, frozen=True, array_like=True):
+    step_id: StepId
+    epoch: int
+    shards: ShardRange
+
+
+class RepetitionRequest(Message, frozen=True):
+    """Asks a lab to compute shards again, and to return only their checksums and norms."""
+
+    key: RepetitionKey
+    is_required: bool
+    """The step waits for it, and its sender repeats the request. Otherwise it is a sample."""
+
+
+class RepetitionReply(Message, frozen=True):
+    key: RepetitionKey
+    result: RepetitionResult
+
+
+class RepetitionMismatch(Message, frozen=True):
+    """From the leader. The recipient quarantines the hosts that have computed that term."""
+
+    step: int
+    shards: ShardRange
+    gradient_index: Index
+    is_repetition: bool
+    """The hosts of the repetition are meant, and not those of the original task."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True):
@@ -282,7 +287,6 @@ class PoolReport(_Report, frozen=True):
     usage: PoolUsage = PoolUsage()
     later_steps: dict[int, tuple[ShardRange, ...]] = msgspec.field(default_factory=dict)
     """The steps after `working_step` that the pool has begun, with their completed assignments."""
-    medians: tuple[MedianReport, ...] = ()
 
     def has_begun(self, step: int) -> bool:
         return self.working_step >= step or step in self.later_steps
@@ -295,8 +299,6 @@ class StepReport(_Report, frozen=True):
     receipts: tuple[Receipt, ...] = ()
     is_complete: bool = False
     """Some peer has had every finished chunk of this epoch."""
-    holds: HoldSet = HoldSet()
-    own_hold_id: HoldId | None = None
 
     @property
     def finished_mask(self) -> int:
@@ -320,7 +322,7 @@ class FaultReport(_Report, frozen=True):
     fault_count: int = 0
     """How often this process has found that its machine miscomputed or corrupted memory."""
     lost_step: int = 0
-    """The next step, if the peer has logged it, and its recomputation differs."""
+    """The next step, if the peer has logged it, and no member holds or reproduces it."""
 
 
 class FetchReport(_Report, frozen=True):
@@ -334,8 +336,14 @@ class FetchReport(_Report, frozen=True):
     """The distinct items that this process has fetched since its last commit."""
     logged_step: int = 0
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
-    head_hash: bytes = b""
-    """A prefix of the record hash of the heartbeat's `committed_step`."""
+
+
+class LogReport(_Report, frozen=True):
+    head: SlotId = SlotId()
+    """See `ControlLog.head`."""
+    is_fencing: bool = False
+    contradicted_names: tuple[str, ...] = ()
+    """See `HeadComparison`."""
 
 
 class ApprovalReport(_Report, frozen=True):
@@ -366,6 +374,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     faults: FaultReport = FaultReport()
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
+    log: LogReport = LogReport()
     approvals: ApprovalReport = ApprovalReport()
 
     @property
@@ -434,6 +443,24 @@ class FetchReply(Message, frozen=True):
     is_found: bool
 
 
+class Submit(Message, frozen=True):
+    """Asks the leader for a `ControlEntry` with these fields."""
+
+    request_id: int
+    member: str
+    command: bytes
+
+
+class FetchEntries(Message, frozen=True):
+    """Asks for the committed control entries that follow `head`."""
+
+    head: SlotId
+
+
+class ControlEntries(Message, frozen=True):
+    entries: tuple[ControlEntry, ...]
+
+
 MeshMessage: TypeAlias = (
     Heartbeat
     | Padding
@@ -442,8 +469,14 @@ MeshMessage: TypeAlias = (
     | Plan
     | PoolSum
     | FinishedChunk
+    | RepetitionRequest
+    | RepetitionReply
+    | RepetitionMismatch
     | Fetch
     | FetchReply
+    | Submit
+    | FetchEntries
+    | ControlEntries
     | paxos.Prepare
     | paxos.Promise
     | paxos.Accept

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.completion import RunCompletion
+from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.membership import Membership
-from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, get_majority
+from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, Recover, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
-from burstmesh.mesh.doubts import DoubtTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
 from burstmesh.mesh.heartbeat_sender import HeartbeatSender
@@ -23,7 +23,9 @@ from burstmesh.mesh.member_tracker import MemberTracker
 from burstmesh.mesh.messages import (
     ApprovalReport,
     Approvals,
+    ControlEntries,
     Fetch,
+    FetchEntries,
     FetchReply,
     FinishedChunk,
     Heartbeat,
@@ -31,12 +33,17 @@ from burstmesh.mesh.messages import (
     Plan,
     PoolReport,
     PoolSum,
+    RepetitionMismatch,
+    RepetitionReply,
+    RepetitionRequest,
     StepReport,
+    Submit,
     UpgradeReport,
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.delivery import list_awaited_senders
+from burstmesh.mesh.pool_checks import PoolChecks
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.manifest_download import ManifestDownloader
@@ -45,7 +52,6 @@ from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.mesh.step_driver import StepDriver
 from burstmesh.mesh.ticker import Ticker
-from burstmesh.pool.audits.outliers import MedianReport
 from burstmesh.pool.usage import PoolUsage
 from burstmesh.runtime import Buffer
 from burstmesh.storage.store import RestoredState, Store
@@ -71,7 +77,6 @@ class MeshNode:
         self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
-        self.get_pool_medians: Callable[[], tuple[MedianReport, ...]] = tuple
         self.load = LoadReport()
         """These three are announced in heartbeats, for the accounting of work."""
         self.is_vote_only = False
@@ -98,7 +103,10 @@ class MeshNode:
             self,
         )
         self.consensus = consensus = load_consensus(
-            name, vote_file, store.gradients, restored.head.step, settings.nonce
+            name, vote_file, store, restored.head.step, settings.nonce
+        )
+        self.control = ControlLog(
+            runtime, store.log, consensus, neighbors, disk, self._handle_control_change
         )
         self.catch_up: CatchUp = CatchUp(
             runtime,
@@ -122,6 +130,7 @@ class MeshNode:
             replica=replica,
             catch_up=self.catch_up,
             consensus=consensus,
+            control=self.control,
             vote_writer=VoteWriter(runtime, consensus, vote_file, disk, neighbors.send),
             schedule_update=self._schedule_update,
             schedule_heartbeat=self._schedule_heartbeat,
@@ -138,13 +147,13 @@ class MeshNode:
         self.links = MemberLinks(context, self)
         self.members = MemberTracker(context)
         self.faults = FaultMonitor(context, amendments)
-        is_restarted = vote_file.stored_state is not None and len(membership.pinned_members) > 1
         self.driver: StepDriver = StepDriver(
-            context, pool, ledger, amendments, election, self.members, self.faults, is_restarted
+            context, pool, ledger, amendments, election, self.members, self.faults
         )
         self.steps, self.decision = self.driver.steps, self.driver.decision
         self.contribution = self.driver.contribution
-        self.doubts = DoubtTracker(context, self.driver)
+        self.repetitions = self.driver.repetitions
+        self.pool_checks = PoolChecks(context, pool, self.driver)
         self.leadership = Leadership(context, election, self.driver)
         self._fetches = FetchRouter(context, self.retention, self.manifests)
 
@@ -155,6 +164,10 @@ class MeshNode:
     @property
     def is_ready(self) -> bool:
         return self.consensus.state.is_recovered and not (self.disk.error or self.replica.fault)
+
+    @property
+    def contradicting_names(self) -> set[str]:
+        return self._fetches.head_comparison.contradicting_names
 
     def list_unresolved_contradictions(self) -> list[str]:
         return self._fetches.head_comparison.list_unresolved_contradictions()
@@ -182,10 +195,28 @@ class MeshNode:
                 self.driver.handle_chunk(sender, message, payload)
             case Heartbeat():
                 self._handle_heartbeat(sender, message)
+            case RepetitionRequest():
+                self.repetitions.handle_request(sender, message)
+            case RepetitionReply():
+                self.repetitions.handle_reply(message)
+                self.driver.gate.handle_reply(sender, message)
+            case RepetitionMismatch():
+                self.pool_checks.handle_mismatch(message)
             case Prepare() if self.leadership.withholds_promises:
+                pass
+            case Recover() if sender not in self.neighbors.reachable:
+                pass  # See `MemberTracker.merge_announcements`.
+            case ConsensusMessage() if sender in self.contradicting_names:
                 pass
             case ConsensusMessage() if not self.members.uncertain_step:
                 self._handle_consensus_message(sender, message)
+            case Submit():
+                self.control.handle_request(sender, message, self.leadership.leader)
+                self._schedule_update()
+            case FetchEntries():
+                self.control.handle_fetch(sender, message.head)
+            case ControlEntries():
+                self.control.append_entries(message.entries)
             case Approvals():
                 self.ledger.add_approvals(message.approvals)
                 self.driver.decide_step()
@@ -222,17 +253,23 @@ class MeshNode:
 
     def handle_fault(self) -> None:
         self.election.resign(0.0)
-        self.contribution.cancel_work()
-        for step in self.steps:
-            step.discard_sums()
-            if step.holds.own_id is not None:
-                self.driver.retract_step(step, "this peer restores its state after a fault")
+        self.driver.handle_fault()
         self._schedule_update()
 
     def handle_restore(self) -> None:
         self.leadership.yield_leadership()
         self._fetches.start_step()
         self.driver.start_step()
+
+    def _handle_control_change(self) -> None:
+        self._follow_log()
+        self.driver.decide_step()
+        self._schedule_heartbeat()
+
+    def _follow_log(self) -> None:
+        """A fetched record can bring control entries, which precede the step that it commits."""
+        if self.members.head != self.consensus.state.head:
+            self.members.advance_consensus()
 
     def _handle_consensus_message(self, sender: str, message: ConsensusMessage) -> None:
         """Most are only counted or answered, so they cost no pass over the members."""
@@ -249,16 +286,19 @@ class MeshNode:
         if not self.neighbors.handle_heartbeat(sender, heartbeat):
             return
         self._fetches.head_comparison.handle_heartbeat(sender, heartbeat)
+        if sender in self.contradicting_names:
+            return
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
         self.ledger.handle_heartbeat(sender, heartbeat)
-        has_announcements = self.members.merge_announcements(heartbeat)
-        self.doubts.handle_heartbeat(sender, heartbeat)
+        has_announcements = self.members.merge_announcements(sender, heartbeat)
+        self.pool_checks.handle_heartbeat(sender, heartbeat)
         self.driver.speed.handle_heartbeat(sender, heartbeat)
         self.driver.handle_heartbeat(sender, heartbeat)
-        if has_announcements:
+        if has_announcements or (previous and previous.log.is_fencing > heartbeat.log.is_fencing):
             self.driver.decide_step()
         if (
             has_announcements
+            or self.consensus.state.is_fencing
             or previous is None
             or previous.role != heartbeat.role
             or sender not in self.neighbors.reachable
@@ -269,6 +309,7 @@ class MeshNode:
         self.neighbors.update_links(self.ticker.interval_s)
         self.driver.speed.handle_tick()
         self.catch_up.handle_tick()
+        self.control.handle_tick()
         self.manifests.handle_tick()
         self.ledger.on_tick()
         self.links.dialer.handle_tick()
@@ -281,7 +322,7 @@ class MeshNode:
         self.consensus.announce_ballot(
             name for name, h in reachable.items() if h.is_ready and h.vote.promised < promised
         )
-        self.doubts.check_results()
+        self.pool_checks.check_results()
         self.driver.handle_tick()
         self._update_roles(is_tick=True)
         self.leadership.resend_plans()
@@ -299,6 +340,8 @@ class MeshNode:
         """Run the election and the planner, and tell the others of any change."""
         self._is_update_scheduled = False
         self.members.pin_members()
+        self._follow_log()
+        self.control.advance_slot(self.decision.is_next_step_undecided)
         peers = self._select_peers(heartbeat := self._build_heartbeat())
         self.decision.check_rejections(peers)
         self.completion.update_confirmation(peers)
@@ -346,8 +389,9 @@ class MeshNode:
             pool=self._build_pool_report(),
             steps=self._build_step_reports(),
             faults=replace(self.faults.build_report(), lost_step=self.decision.lost_step),
-            check_results=self.doubts.cross_check.list_results(),
+            check_results=self.pool_checks.cross_check.list_results(),
             fetch=self._fetches.build_report(),
+            log=self._fetches.build_log_report(),
             approvals=ApprovalReport(
                 sequences=self.ledger.sequences,
                 saved_sequences=self.ledger.saved_sequences,
@@ -368,5 +412,4 @@ class MeshNode:
             is_vote_only=self.is_vote_only or not self.contribution.can_compute,
             worker_memory_bytes=self.worker_memory_bytes,
             usage=self.get_pool_usage(),
-            medians=self.get_pool_medians(),
         )

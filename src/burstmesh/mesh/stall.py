@@ -13,7 +13,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     if node.is_finished and node.faults.loss_halt.verdict:
         return f"a majority's amendment: {node.faults.loss_halt.verdict}"
     is_paused = replica.head.step < replica.run.last_step
-    if node.is_finished and (is_paused or node.completion.is_confirmed):
+    is_fencing = consensus.state.is_fencing
+    if node.is_finished and not is_fencing and (is_paused or node.completion.is_confirmed):
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"{'disk space' if node.disk.is_full else 'the disk'}: {node.disk.error}"
@@ -42,7 +43,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "membership: this fork refuses this peer's key, which its parent has dropped"
     if node.is_finished and node.amendments.is_extension_approved:
         return "the peers of the labs that have approved an extension"
-    if node.is_finished and not consensus.is_recovering:
+    if node.is_finished and not (consensus.is_recovering or is_fencing):
         return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):
         return majority_wait
@@ -53,10 +54,12 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     if node.amendments.lacks_fork_step:
         fork_step = node.amendments.history.fork_step
         return f"a member that holds step {fork_step}, where this fork begins"
+    if is_fencing:
+        return _describe_fence(node)
     if node.amendments.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
-    if kinds := node.doubts.cross_check.list_disputed_kinds():
-        return f"another lab to confirm this peer's {kinds[0]} digest, which one has contradicted"
+    if node.contribution.are_weights_disputed:
+        return "another lab to confirm this peer's weights digest, which one has contradicted"
     if node.leadership.leader is None:
         return "the election of a leader"
     return _describe_step_wait(node, pool_wait)
@@ -96,13 +99,21 @@ def _describe_recovery(node: MeshNode) -> str:
     return f"recovering: needs replies from {needed}, missing {missing}"
 
 
+def _describe_fence(node: MeshNode) -> str:
+    consensus = node.consensus
+    count = get_recovery_counts(len(consensus.members))[1] - len(consensus.absent_names)
+    present_names = {consensus.name, *consensus.absent_names, *node.control.list_fence_holders()}
+    missing = ", ".join(name for name in consensus.members if name not in present_names)
+    return f"recovering: needs {count} others to log the fence of a cold start, missing {missing}"
+
+
 def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
     step_id = node.replica.next_step_id
     plan, all_reduce = node.steps.get_plans().get(step_id.step), node.steps.get_all_reduce(step_id)
-    if all_reduce.is_complete and node.steps.get_step(step_id.step).holds.is_held:
-        reports = {name: h.get_step_report(step_id.step) for name, h in node.get_peers().items()}
-        names = ", ".join(name for name, r in reports.items() if r.own_hold_id is not None)
-        return f"{names or 'an unreachable lab'} to confirm its sums of step {step_id.step}"
+    if node.steps.get_step(step_id.step).has_required_repetition:
+        return f"this peer's pool to repeat a task with a large norm: {pool_wait}"
+    if repetition_wait := node.driver.gate.describe_wait():
+        return repetition_wait
     if all_reduce.is_complete:
         return f"the vote on step {step_id.step}, led by {node.leadership.leader}"
     if plan is None:
