@@ -32,6 +32,20 @@ Between namespaces without delay, a pair has its punched link about 2 s after it
 **Wrong guess:** that a lab whose links are all silent has lost its NAT's state. In a mesh of two, that is also what one blocked direct path looks like,
 and the lab then closed its working standby. It now falls back first, and dials everything again only if the standbys are silent too.
 
+## Results
+
+Single runs of `benchmarks.cliffs` on 4 shared cores, where equal controls took 4.8 to 6.1 s a step:
+
+| Case | Share of the control's goodput | Ideal |
+|---|---|---|
+| `nat` through relays, on another occasion | 0.39, 0.38 | 1 |
+| `nat`, punched, still on CUBIC | 0.896 | 1 |
+| `nat`, punched, with [BBR](congestion-control.md) | 1.23, after a slow control | 1 |
+| `symmetric-nats`: 9 of 28 links stay relayed, at 8 Mbit/s | 0.48; the cause of this gap was not examined | 0.72 |
+
+An attempt first began when its relayed link had opened, eight at a time. It now begins with that dial, 16 at a time. With 16 nodes in one process, 100 ms
+apart, all 66 pairs were direct after 10.3, 9.8 and 9.7 s instead of 11.6, 10.9 and 11.6 s. The relayed links opened about 1 s later for it.
+
 ## On separate machines
 
 The question that one machine cannot answer: with the recipe's 341M model, sixteen peers and 200 Mbit/s, do all 66 pairs of the twelve labs without an address
