@@ -67,7 +67,7 @@ class Processes(ExitStack):
 
 
 def create_directories(run: RunConfig, directory: Path, peer_host: Host, other_host: Host) -> None:
-    launcher = LauncherConfig(kind="external", worker_memory="2GB")
+    launcher = LauncherConfig(kind="external", worker_memory="4GB")  # A whole sum fits.
     addresses = [
         f"{(other_host if index else peer_host).address}:{FIRST_PORT + index}"
         for index in range(len(NAMES))

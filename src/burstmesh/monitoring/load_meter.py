@@ -8,6 +8,7 @@ from pathlib import Path
 
 from burstmesh.mesh.messages import LoadReport
 from burstmesh.mesh.node import MeshNode
+from burstmesh.net.runtime import JobThread
 from burstmesh.runtime import Link, Runtime
 
 BACKGROUND_THREADS = ("canary", "http", "manifest", "scrub", "snapshot", "state-cache", "verifier")
@@ -57,5 +58,6 @@ def _read_thread_times() -> dict[threading.Thread, float]:
                 OSError
             ):  # The thread has ended, or the kernel lacks the file.
                 fields = Path(f"/proc/self/task/{thread.native_id}/schedstat").read_bytes().split()
-                times_s[thread] = sum(map(int, fields[:2])) / 1e9
+                background_ns = thread.background_ns[0] if isinstance(thread, JobThread) else 0
+                times_s[thread] = (sum(map(int, fields[:2])) + background_ns) / 1e9
     return times_s

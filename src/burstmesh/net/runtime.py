@@ -6,6 +6,7 @@ import ctypes
 import signal
 import threading
 import time
+from array import array
 from collections.abc import Callable, Coroutine
 from functools import partial
 from queue import SimpleQueue
@@ -26,6 +27,18 @@ OPTIMIZER_NICENESS = 10
 """That of those queues' long batches of kernels, since other labs wait for a peer's transfers. With
 19, any other busy process would almost stop the optimizer (journal/peer-data-path.md)."""
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # From glibc's malloc.h.
+
+
+class JobThread(threading.Thread):
+    def __init__(self, name: str, run_jobs: Callable[[], None]) -> None:
+        def run_thread() -> None:
+            if name.startswith(OPTIMIZER_QUEUES):
+                kernels.set_background_niceness(OPTIMIZER_NICENESS, self.background_ns)
+            run_jobs()
+
+        super().__init__(target=run_thread, name=name, daemon=True)
+        self.background_ns = array("q", [0])
+        """The time in which temporary threads have run its batches, or waited for a core."""
 
 
 class AsyncioRuntime:
@@ -82,7 +95,7 @@ class AsyncioRuntime:
 
         if queue not in self._queues:
             jobs: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
-            thread = threading.Thread(target=self._run_jobs, args=(jobs,), name=queue, daemon=True)
+            thread = JobThread(queue, partial(self._run_jobs, jobs))
             thread.start()  # If this fails, `close` must not join the thread.
             self._threads.append(thread)
             self._queues[queue] = jobs
@@ -116,8 +129,6 @@ class AsyncioRuntime:
 
     def _run_jobs(self, jobs: SimpleQueue[Callable[[], None] | None]) -> None:
         self._cpu_clock_ids.append(time.pthread_getcpuclockid(threading.get_ident()))
-        if threading.current_thread().name.startswith(OPTIMIZER_QUEUES):
-            kernels.set_background_niceness(OPTIMIZER_NICENESS)
         while (job := jobs.get()) and not self._is_stopped:
             job()
             del job  # An idle thread must not keep the last job's buffers alive.

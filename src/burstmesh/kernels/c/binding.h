@@ -167,6 +167,13 @@ static void *execute_calls(void *argument) {
 /* If not 0, this thread's long batches run on a temporary thread with that much more niceness.
  * A thread cannot regain its priority, and one of low priority must never wait for or hold the GIL. */
 static _Thread_local int background_niceness;
+static _Thread_local int64_t *background_ns; /* The total of this thread's waits for those. */
+
+static int64_t get_time_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+}
 
 /* Runs and frees the list `calls`. Returns the last result, or the first one that is negative. */
 __attribute__((noinline)) static PyObject *run_calls(Call *calls) {
@@ -179,8 +186,9 @@ __attribute__((noinline)) static PyObject *run_calls(Call *calls) {
     Execution execution = {calls, byte_count < MIN_BACKGROUND_BYTES ? 0 : background_niceness};
     PyThreadState *thread_state = byte_count < MIN_BYTES_WITHOUT_GIL ? NULL : PyEval_SaveThread();
     pthread_t thread;
+    const int64_t start_ns = execution.niceness ? get_time_ns() : 0;
     if (execution.niceness && !pthread_create(&thread, NULL, execute_calls, &execution))
-        pthread_join(thread, NULL);
+        pthread_join(thread, NULL), *background_ns += get_time_ns() - start_ns;
     else
         execution.niceness = 0, execute_calls(&execution);
     const Result result = execution.result;
@@ -237,8 +245,10 @@ static PyObject *finish_batch(PyObject *module, PyObject *unused) {
     return run_calls(calls);
 }
 
-KERNEL(set_background_niceness, "i") {
-    background_niceness = arguments[0].integer;
+/* (niceness, background_ns). That array must last as long as the thread calls kernels. */
+KERNEL(set_background_niceness, "iL") {
+    REQUIRE(arguments[1].size == 1);
+    background_niceness = arguments[0].integer, background_ns = arguments[1].data;
     RETURN(0);
 }
 

@@ -59,12 +59,6 @@ INLINE void call_futex(_Atomic uint32_t *word, int operation, uint32_t value, ui
     syscall(SYS_futex, word, operation | FUTEX_PRIVATE_FLAG, value, NULL, NULL, threads);
 }
 
-INLINE int64_t get_time_ns(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
-}
-
 INLINE uint32_t get_queue_length(uint64_t queue) { return (queue >> 32) - (uint32_t)queue; }
 
 /* Returns an item for `thread`, or -1 if its queue is empty and it can steal nothing. */
