@@ -35,6 +35,7 @@ from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
+from burstmesh.training.batches import batch_kernels, request_hash
 from burstmesh.training.codec import check_packed
 from burstmesh.training.fixed_point import finish_chunk
 from burstmesh.training.partial import CheckedPartial, StepId, add_checksum, merge_partials
@@ -272,7 +273,8 @@ class AllReduce:
         def merge_sums() -> tuple[bytes, Buffer] | list[ShardRange]:
             """Return the finished chunk with its hash, or else the corrupt addends."""
             with suppress(ProtocolError):
-                sums = [term.decode(chunk.size) for term in terms]
+                with batch_kernels():
+                    sums = [term.decode(chunk.size) for term in terms]
                 total = merge_partials(sums, chunk.size)
                 packed = finish_chunk(self._run, step, chunk, total.packed)
                 digest = hash_bytes(packed)
@@ -305,8 +307,10 @@ class AllReduce:
 
         def decode_intact_chunk() -> Buffer | None:
             with suppress(ProtocolError):
-                packed = decode_sum(payload, size) if message.is_coded else payload
-                if hash_bytes(packed) == message.digest:
+                with batch_kernels():
+                    packed = decode_sum(payload, size) if message.is_coded else payload
+                    digest = request_hash([packed])
+                if digest == message.digest:
                     return packed
             return None
 

@@ -34,7 +34,7 @@ def encode_sum(packed: Buffer, size: int) -> Buffer | None:
 
 
 def decode_sum(coded: Buffer, size: int) -> Buffer:
-    """Raise ProtocolError if the coding is malformed."""
+    """Raise ProtocolError if the coding is malformed. It may be in a batch of kernels."""
     if len(coded) < _HEADER.size:
         raise ProtocolError(f"a coded sum of {len(coded)} bytes has no header")
     (frame_size,), body = _HEADER.unpack_from(coded), memoryview(coded)[_HEADER.size :]
