@@ -18,6 +18,7 @@ from benchmarks.peer_load.figures import read_counters, summarize_counters, summ
 from benchmarks.peer_load.workload import NAMES, compute_reference_checksum
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.peer import PeerConfig
+from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import RunConfig
 from burstmesh.directory.creation import NewPeer, create_peer_directories
 from burstmesh.errors import InputError
@@ -68,12 +69,13 @@ class Processes(ExitStack):
 
 def create_directories(run: RunConfig, directory: Path, peer_host: Host, other_host: Host) -> None:
     launcher = LauncherConfig(kind="external", worker_memory="4GB")  # A whole sum fits.
+    pool = PoolConfig(audit_fraction=0)
     addresses = [
         f"{(other_host if index else peer_host).address}:{FIRST_PORT + index}"
         for index in range(len(NAMES))
     ]
     peers = [
-        NewPeer(PeerConfig(name=name, listen=address, launcher=launcher), address)
+        NewPeer(PeerConfig(name=name, listen=address, launcher=launcher, pool=pool), address)
         for name, address in zip(NAMES, addresses, strict=True)
     ]
     shutil.rmtree(directory, ignore_errors=True)

@@ -39,12 +39,11 @@ class SyntheticMember:
 
     def __init__(self, index, chunks):
         self._index, self._name, self._chunks = index, NAMES[index], chunks
-        self._link = self._heartbeat = None
+        self._link = self._heartbeat = self._head = None
         self._sequence = 0
         self._started_steps = set()
         state = VoteState(incarnations={self._name: 1}, is_recovered=True)
         self._consensus = Consensus(self._name, state, True, index)
-        self._consensus.advance(0, NAMES, 0, True)
         self._get_coded_sum = cache(self._create_coded_sum)
 
     def handle_open(self, link):
@@ -57,8 +56,11 @@ class SyntheticMember:
         match message:
             case Heartbeat():
                 self._heartbeat = message
-                if message.committed_step >= self._consensus.step:
-                    self._consensus.advance(message.committed_step, NAMES, 0, True)
+                # At c352daf4, the log's head is a step number.
+                head = message.log.head if hasattr(message, "log") else message.committed_step
+                if head != self._head:
+                    self._head = head
+                    self._consensus.advance(head, NAMES, 0, True)
             case Plan() if self._index == 1:
                 link.send(fix_plan(message, len(self._chunks)))
             case ConsensusMessage():
