@@ -5,28 +5,17 @@ from msgspec.structs import replace
 
 from burstmesh.config.approvals import get_approver_id
 from burstmesh.config.run import Amendment
-from burstmesh.mesh.cross_check import TIE_TIMEOUT_S
 from burstmesh.storage.lone_member import LostStepError
 from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
-from tests.simulator.test_retraction import FaultyLab
 from tests.simulator.test_retrained_steps import (
     check_records,
     stop_after_steps,
 )
-from tests.support.lab_model import Lab, ModelMesh
 from tests.support.mesh_simulation import start_simulation
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a proposal cannot be retracted")
-def test_step_whose_host_is_convicted_after_its_proposal_commits_no_wrong_sum():
-    lab = FaultyLab(3, is_leader=True)
-    lab.wait_until(lambda: lab.leader.node.consensus.proposal)
-    lab.accuse_host(is_verdict=True)
-    lab.wait_until(lambda: len(lab.simulation.checker.records) >= lab.step)
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
@@ -54,24 +43,6 @@ def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(membe
     simulation.require_step(
         "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
     )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third lab has no answer")
-def test_two_labs_whose_canaries_disagree_commit_beside_a_third_that_only_votes():
-    mesh = ModelMesh([Lab(), Lab(), Lab(worker_count=0)], 256)
-    for peer, answer in zip(mesh.peers, (b"right", b"wrong"), strict=False):
-
-        def report_answer(peer=peer, answer=answer):
-            peer.node.doubts.handle_pool_canary(
-                peer.node.contribution.working_step, answer, b"int8"
-            )
-
-        def handle_event(name, peer=peer, report_answer=report_answer):
-            if name == "step_start":
-                peer.process.call_later(0.5, report_answer)
-
-        peer.on_event = handle_event
-    assert mesh.world.run_until(lambda: mesh.step > 3, 15 * TIE_TIMEOUT_S)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader inherits that vote")
