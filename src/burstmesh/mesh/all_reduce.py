@@ -30,7 +30,6 @@ from burstmesh.mesh.messages import (
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
-from burstmesh.mesh.planning.rate_estimate import MergeTimer
 from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
@@ -84,7 +83,6 @@ class AllReduce:
         holds: StepHolds,
         jobs: PriorityJobs,
         coding_jobs: PriorityJobs,
-        merge_timer: MergeTimer,
         has_backlog: Callable[[str], bool],
         is_collecting_earlier_sum: Callable[[str], bool],
         on_finished: Callable[["AllReduce", int, Buffer], None],
@@ -111,7 +109,6 @@ class AllReduce:
         self._on_weights_mismatch = on_weights_mismatch
         self._holds = holds
         self._is_closed = False
-        self._merge_timer = merge_timer
         self._has_backlog = has_backlog
         self._is_collecting_earlier_sum = is_collecting_earlier_sum
         self._first_weights: tuple[str, bytes] | None = None
@@ -283,8 +280,6 @@ class AllReduce:
             return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
 
         def finish_merge(result: tuple[bytes, Buffer] | list[ShardRange]) -> None:
-            byte_count = sum(len(term.pool_sum.packed) for term in terms)
-            self._merge_timer.finish_merge(byte_count, self._runtime.get_time())
             if self._is_closed:
                 return
             if isinstance(result, tuple):
@@ -297,7 +292,6 @@ class AllReduce:
                     self._drop_claim(index, addends.pop(shards).sender)
 
         self._claimed_mask |= 1 << index
-        self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((step,), merge_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
@@ -311,7 +305,6 @@ class AllReduce:
             return None
 
         def finish_check(packed: Buffer | None) -> None:
-            self._merge_timer.finish_merge(len(payload), self._runtime.get_time())
             if self._is_closed:
                 return
             if packed is not None:
@@ -320,7 +313,6 @@ class AllReduce:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
-        self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((self.step_id.step,), decode_intact_chunk, finish_check)
 
     def _gather_chunk(self, index: int, digest: bytes, packed: Buffer) -> None:

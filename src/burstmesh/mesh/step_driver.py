@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.config.run import Amendments
@@ -173,6 +173,7 @@ class StepDriver:
             if is_due and not (replica.fault or self._has_unsaved_announcements()):
                 self.decision.advance_step(self.steps.get_step(replica.step))
         self._context.vote_writer.flush()
+        self.speed.follow_optimizer_pass()
 
     def handle_tick(self) -> None:
         catch_up = self._catch_up
@@ -284,8 +285,7 @@ class StepDriver:
             link_bytes_per_s=speed.uplink.bytes_per_s,
             downlink_bytes_per_s=speed.downlink.bytes_per_s,
             lan_bytes_per_s=speed.lan_bytes_per_s,
-            update_s=speed.update_s,
-            merge_s_per_byte=speed.merge_s_per_byte,
+            **(asdict(speed.cpu) if speed.cpu else {}),
         )
         self.steps.get_step(plan.step).set_plan(plan)
         self.contribution.follow_plans()
@@ -475,7 +475,6 @@ class StepDriver:
             step.holds,
             self._all_reduce_jobs,
             self._coding_jobs,
-            self.speed.merge_timer,
             self.speed.has_backlog,
             partial(self._is_collecting_sum, step.number - 1),
             self._add_chunk,

@@ -110,7 +110,6 @@ class Replica:
         self.fault: str | None = None
         """The fault of this machine that the replica has yet to restore itself from."""
         self.fault_count = 0
-        self.evaluation_s: float | None = None
         """The duration of the latest optimizer pass."""
         self._runtime = runtime
         self._store = store
@@ -172,6 +171,10 @@ class Replica:
     def is_evaluating(self) -> bool:
         candidate = self._candidate
         return candidate is not None and not (candidate.record and candidate.is_synced)
+
+    @property
+    def is_in_optimizer_pass(self) -> bool:
+        return self._candidate is not None and not self._candidate.record
 
     @property
     def published_step(self) -> int:
@@ -531,7 +534,7 @@ class Replica:
             publication.step_id = self._add_settings_id(StepId(record.step + 1, record.checksum))
             self._second_digests = {publication.step_id: combine_hashes(transition.buffer_hashes)}
             self._listener.handle_weights_verified(publication.pool_step_id, publication.step_id)
-        self.evaluation_s = duration_s = self._runtime.get_time() - candidate.started_at
+        duration_s = self._runtime.get_time() - candidate.started_at
         self._runtime.record_event(
             candidate.event_name, self.step, duration_s=duration_s, track="state"
         )
