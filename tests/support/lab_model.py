@@ -24,6 +24,7 @@ from burstmesh.testbed.simulator.scenario import Scenario, create_scenario
 from burstmesh.training.codec import pack, summarize_packed
 from burstmesh.training.partial import CheckedPartial
 from burstmesh.transfer.weight_coding import combine_digests, compute_digest
+from tests.support.peer_machine import PeerCosts, PeerMachine
 from tests.support.shared_links import SharedLinks
 
 TICK_S = 0.25
@@ -65,6 +66,8 @@ class Lab:
     is_relayed: bool = False
     """The lab has no address. These two need `ModelMesh(has_shared_links=True)`."""
     peer_slowdown: float = 1.0
+    peer_core_count: float | None = None
+    """If set, the peer has a `PeerMachine`. That needs shared links too."""
     max_open_steps: int = 2
 
 
@@ -205,7 +208,17 @@ class ModelPeer(SimulatedPeer):
         self.host.interface, self.host.latency_s = SharedInterface(), 0.1 / 6
         self.host.bytes_per_s = self.mesh.bytes_per_s * self.lab.link_share
         self.process.slowdown = self.lab.peer_slowdown
+        if self.lab.peer_core_count:
+            scale = 125e6 / self.mesh.bytes_per_s
+            self._advance_machine(PeerMachine(self, PeerCosts(), scale, self.lab.peer_core_count))
         return ModelPool(self.mesh, self)
+
+    def _advance_machine(self, machine):
+        wan, keys = self.mesh.wan, [(self.name, "up"), (self.name, "down")]
+        machine.core_count = self.lab.peer_core_count
+        machine.advance_time(TICK_S, sum(wan.take_bytes(*key) for key in keys))
+        wan.max_rates |= dict.fromkeys(keys, machine.get_path_rate())
+        self.process.call_later(TICK_S, lambda: self._advance_machine(machine))
 
     def _handle_divergence(self, message):
         self.mesh.halts[self.name] = message

@@ -123,7 +123,7 @@ def _describe_member(member: MemberStatus, leader: str | None) -> Text:
     faults = f", hardware faults: {member.fault_count}" if member.fault_count else ""
     route = f", through relay {member.relay}" if member.relay else ""
     if batch := member.min_batch_sequences:
-        faults += f", lagging: gets shards from batch.sequences = {batch}"
+        faults += f", lagging: needs {member.shortfall}, or batch.sequences = {batch}"
     if not member.is_voting:
         return Text(f"not voting{route}{faults}", "yellow")
     role = "leader" if member.name == leader else "voting"

@@ -48,6 +48,8 @@ class NodePorts:
     """Returns that of the connected workers on other hosts."""
     measure_relayed_bytes: Callable[[], int] = lambda: 0
     """Returns the bytes that this process has forwarded between other members."""
+    measure_cpu_s: Callable[[], float]
+    """Returns the CPU time of all threads of this process."""
     create_initial_state: Callable[[], TrainingState]
     get_wall_time: Callable[[], float]
     save_approvals: Callable[[ApprovalSet], None]

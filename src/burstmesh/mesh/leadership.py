@@ -9,6 +9,7 @@ from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.context import MeshContext
 from burstmesh.mesh.messages import ElectionReport, Heartbeat
 from burstmesh.mesh.planning.link_probe import ProbeSchedule
+from burstmesh.mesh.planning.solver import Shortfall
 from burstmesh.mesh.step_driver import StepDriver
 from burstmesh.training.record import StepRecord
 
@@ -76,16 +77,10 @@ class Leadership:
         if consensus.is_leader and consensus.ballot:
             self._revise_plans(consensus.ballot, peers)
 
-    def find_lagging_labs(self, peers: Mapping[str, Heartbeat]) -> dict[str, int]:
-        """For each lab that is too slow for a shard, return the batch that would include it."""
+    def find_lagging_labs(self, peers: Mapping[str, Heartbeat]) -> dict[str, Shortfall]:
         step, member_count = self._replica.step, len(self._consensus.members)
-        plan = self._driver.steps.get_plans().get(step)
-        pool_names = {name for name, h in peers.items() if h.pool.capacity.worker_count}
-        if not (idle_names := pool_names.difference(plan.list_contributors() if plan else ())):
-            return {}
         gradient_bytes = self._replica.gradient_bytes
-        batches = self._driver.planner.find_lagging_labs(peers, step, member_count, gradient_bytes)
-        return {name: batches[name] for name in idle_names & batches.keys()}
+        return self._driver.planner.find_lagging_labs(peers, step, member_count, gradient_bytes)
 
     def resend_plans(self) -> None:
         plans = self._driver.steps.get_plans() if self._consensus.is_leader else {}

@@ -199,10 +199,18 @@ class RateReport(_Report, frozen=True):
     bytes_per_s: float | None = None
     """None unless the link has been a bottleneck."""
     peak_bytes_per_s: float = 0.0
-    is_full: bool = False
-    """The link is carrying about `bytes_per_s` now."""
-    latest_bytes_per_s: float | None = None
-    """The rate under the latest backlogs, if contention or a slowdown has made that lower."""
+    recent_bytes_per_s: float = 0.0
+
+
+class CpuReport(_Report, frozen=True):
+    """See `CpuMeter`."""
+
+    core_count: float
+    """The cores that the peer gets when it needs all of them."""
+    update_cpu_s: float
+    """Of one optimizer pass."""
+    cpu_s_per_byte: float
+    """All other CPU time, over the bytes of all links."""
 
 
 class ProbeRequest(_Report, frozen=True):
@@ -218,10 +226,7 @@ class SpeedReport(_Report, frozen=True):
     uplink: RateReport = RateReport()
     downlink: RateReport = RateReport()
     lan_bytes_per_s: float | None = None
-    total_bytes_per_s: float | None = None
-    """The peak of all of the peer's traffic together, once that has included weights."""
-    update_s: float | None = None
-    merge_s_per_byte: float | None = None
+    cpu: CpuReport | None = None
     backlogged_members: tuple[str, ...] = ()
     """Those for which data is waiting."""
     is_probed: bool = False

@@ -1,6 +1,7 @@
 """A running peer's status, and its log lines for commits and stalls."""
 
 import logging
+import math
 import os
 import time
 from collections import deque
@@ -13,6 +14,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.memory import was_receiving_paused
 from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
 from burstmesh.mesh.node import MeshNode
+from burstmesh.mesh.planning.solver import Shortfall
 from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.mesh.transfer_wait import find_transfer_wait
 from burstmesh.monitoring.core_ledger import CoreLedger
@@ -345,7 +347,7 @@ class Monitor:
             return "recovering" if consensus.is_member else "observer"
         return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
 
-    def _get_member_status(self, name: str, min_batch_sequences: int | None) -> MemberStatus:
+    def _get_member_status(self, name: str, shortfall: Shortfall | None) -> MemberStatus:
         heartbeat = (peers := self._node.get_peers()).get(name)
         uplink, downlink = get_link_capacities(heartbeat, peers) if heartbeat else (None, None)
         plan = self._node.steps.get_plans().get(self._node.replica.step)
@@ -377,8 +379,13 @@ class Monitor:
             link=self._link_meter.get_status(name, round_trip_s) if heartbeat else None,
             uplink_bytes_per_second=uplink,
             downlink_bytes_per_second=downlink,
-            min_batch_sequences=min_batch_sequences,
+            min_batch_sequences=shortfall.batch_sequences if shortfall else None,
+            shortfall=_describe_shortfall(shortfall) if shortfall else None,
         )
+
+
+def _describe_shortfall(shortfall: Shortfall) -> str:
+    return f"{math.ceil(10 * shortfall.ratio) / 10}x its {shortfall.resource}"
 
 
 def _get_approval_status(

@@ -75,6 +75,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """The member's estimates of its own link. None unless that has been a bottleneck."""
     min_batch_sequences: int | None = None
     """If the member is too slow for any shard, the `batch.sequences` that would include it."""
+    shortfall: str | None = None
+    """What would include it at the present batch, such as "1.4x its uplink"."""
 
 
 def describe_route(relay_name: str | None, is_punched: bool, punch_error: str | None) -> str:

@@ -198,6 +198,7 @@ class Peer:
             connect=self._connect_member,
             measure_pool_bytes=network.transport.measure_remote_worker_bytes,
             measure_relayed_bytes=lambda: network.relay_server.forwarded_bytes,
+            measure_cpu_s=time.process_time,
             create_initial_state=opened.create_initial_state,
             get_wall_time=time.time,
             manifests=stored.corpus.added_streams.manifests,

@@ -252,6 +252,7 @@ class SimulatedPeer:
             connect=self._connect_member,
             measure_pool_bytes=lambda: self.pool_traffic,
             measure_relayed_bytes=lambda: host.relayed_bytes,
+            measure_cpu_s=lambda: process.cpu_s,
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,
             save_approvals=self._save_approvals,
