@@ -17,7 +17,9 @@ from burstmesh.mesh.messages import (
     Plan,
     PoolReport,
     RateReport,
+    Receipt,
     SpeedReport,
+    StepReport,
 )
 from burstmesh.mesh.planning.estimate import (
     HALF_LIFE_STEPS,
@@ -31,6 +33,7 @@ from burstmesh.testbed.simulator.engine import build_layout
 from burstmesh.testbed.simulator.runtime import Process, World
 from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.training.partial import StepId
+from burstmesh.training.shards import ChunkSet
 
 BALLOT = Ballot(1, "a")
 TIMEOUT_S = 2.0
@@ -260,3 +263,19 @@ def test_the_estimate_ignores_noise_and_decays_toward_the_median(samples_s, age,
     overruns = Overruns(tuple((1, sample_s / 20) for sample_s in samples_s))
     estimate_s = 20 * estimate_overrun_ratio(overruns, {1: 1.0}, 1 + age, True)
     assert estimate_s == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize("has_sums", [False, True])
+def test_chunks_are_divided_again_if_pairs_become_direct_before_any_sum_arrives(has_sums):
+    leader = Leader([120] * 6, shard_count=768, gradient_bytes=400_000_000)
+    for name in leader.names:
+        relay_names = {other: "a" for other in "bcdef" if name not in ("a", other)}
+        leader.change_heartbeat(name, speed=create_speed(25e6), relay_names=relay_names)
+    plan = leader.revise_plan()
+    assert plan.owners.keys() == {"a"}
+    receipt = Receipt(StepId(1, b""), ChunkSet(), (((0, 128), ChunkSet(int(has_sums))),))
+    for name in leader.names:
+        leader.change_heartbeat(name, relay_names={}, steps={1: StepReport(receipts=(receipt,))})
+    revised = leader.revise_plan(0.1)
+    assert revised.assignments == plan.assignments
+    assert len(revised.owners) == (1 if has_sums else 6) and len(leader.plans[2].owners) == 6

@@ -14,13 +14,12 @@ def add_ticks(link_rate, tick_count, bytes_per_s, is_saturated):
     return link_rate.report.bytes_per_s
 
 
-def test_slow_samples_do_not_hide_a_rate_that_the_link_has_recently_sustained():
+def test_a_collapse_replaces_a_peak_at_once_and_a_recovery_replaces_it_again():
     link_rate = LinkRate()
     assert add_ticks(link_rate, 20, RATE, False) is None
-    assert add_ticks(link_rate, 60, RATE / 3, True) == pytest.approx(RATE)
-    assert link_rate.report.latest_bytes_per_s == pytest.approx(RATE / 3)
-    assert add_ticks(link_rate, 2000, RATE / 3, False) == pytest.approx(RATE)
-    assert add_ticks(link_rate, 30, RATE / 3, True) == pytest.approx(RATE / 3)
+    assert add_ticks(link_rate, 5, RATE / 3, True) is None
+    assert add_ticks(link_rate, 5, RATE / 3, True) == pytest.approx(RATE / 3)
+    assert add_ticks(link_rate, 5, RATE, False) == pytest.approx(RATE)
 
 
 @pytest.fixture
@@ -48,9 +47,8 @@ def test_only_a_lasting_backlog_lowers_the_estimate(link_rate):
     assert add_ticks(link_rate, 500, 0.6 * RATE, False) == pytest.approx(RATE)
     assert add_ticks(link_rate, 15, 0.6 * RATE, True) == pytest.approx(RATE)
     assert add_ticks(link_rate, 70, 0.6 * RATE, True) == pytest.approx(0.6 * RATE)
-    add_ticks(link_rate, 30, 0.1 * RATE, True)
-    assert link_rate.report.latest_bytes_per_s == pytest.approx(0.1 * RATE)
-    assert add_ticks(link_rate, 60, 0.1 * RATE, True) == pytest.approx(0.1 * RATE)
+    assert add_ticks(link_rate, 5, 0.1 * RATE, True) == pytest.approx(0.6 * RATE)
+    assert add_ticks(link_rate, 5, 0.1 * RATE, True) == pytest.approx(0.1 * RATE)
 
 
 @pytest.mark.parametrize("ratio", [1.5, 5])
@@ -80,4 +78,4 @@ def test_the_lan_is_measured_only_if_it_is_the_bottleneck(phases, expected_rate)
         for _ in range(tick_count):
             lan.add_tick(TICK_S, round(bytes_per_s * TICK_S), has_backlog)
     lan.end_step(350_000_000, 12.0)
-    assert lan.bytes_per_s.estimate == pytest.approx(expected_rate)
+    assert lan.bytes_per_s == pytest.approx(expected_rate)

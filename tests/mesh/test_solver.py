@@ -6,7 +6,9 @@ from hypothesis import strategies as st
 
 from burstmesh.mesh.messages import (
     Capacity,
+    CpuReport,
     Heartbeat,
+    LinkReport,
     Overruns,
     PoolReport,
     RateReport,
@@ -88,8 +90,8 @@ def test_a_slow_link_loses_chunks_and_then_shards_and_costs_at_most_its_capacity
 
 
 def test_a_slow_peer_loses_chunks_and_keeps_its_shards():
-    labs = {n: c._replace(merge_s_per_byte=1e-8) for n, c in create_labs(*[1000] * 4).items()}
-    labs["p03"] = labs["p03"]._replace(merge_s_per_byte=4e-8)
+    labs = {n: c._replace(traffic_s_per_byte=2e-9) for n, c in create_labs(*[1000] * 4).items()}
+    labs["p03"] = labs["p03"]._replace(traffic_s_per_byte=6e-9)
     division, _ = solve_labs(labs)
     assert division.chunk_shares["p03"] < 0.13 and division.shard_counts["p03"] == 128
 
@@ -106,10 +108,10 @@ def test_a_second_open_step_hides_latency_and_not_bandwidth():
 def test_a_lagging_lab_gets_shards_with_the_batch_that_is_named_for_it(window):
     labs = create_labs(1000, 1000, 1000, 50)
     division, _ = solve_labs(labs, window=window)
-    ((name, batch),) = find_lagging_labs(
+    ((name, (resource, _, batch)),) = find_lagging_labs(
         labs, create_workload(labs, window=window), division
     ).items()
-    assert name == "p03"
+    assert (name, resource) == ("p03", "uplink")
     assert name in solve_labs(labs, shard_count=batch, window=window)[0].shard_counts
     assert name not in solve_labs(labs, shard_count=batch // 2, window=window)[0].shard_counts
 
@@ -135,7 +137,7 @@ def test_relays_with_enough_bandwidth_cost_nothing():
 def solve_speeds(speeds):
     pool = PoolReport(capacity=Capacity(200, 120))
     peers = {f"p{i:02}": Heartbeat(pool=pool, speed=speed) for i, speed in enumerate(speeds)}
-    return solve_labs(estimate_labs(peers, 1, GRADIENT_BYTES))[0]
+    return solve_labs(estimate_labs(peers, 1))[0]
 
 
 def test_unmeasured_links_do_not_get_the_chunks_of_measured_ones():
@@ -153,7 +155,7 @@ def test_noise_in_the_rates_of_equal_links_drops_no_lab(noise, max_ratio):
 
 def test_equal_labs_own_equal_shares_if_only_one_has_had_a_full_link():
     rates = [RateReport(None, 150e6)] * 3 + [RateReport(100e6, 140e6)]
-    speeds = [SpeedReport(r, r, total_bytes_per_s=200e6, is_probed=True) for r in rates]
+    speeds = [SpeedReport(r, r, is_probed=True) for r in rates]
     assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4)
 
 
@@ -173,41 +175,49 @@ def test_no_owner_on_an_unmeasured_link_moves_over_three_gradients(contributor_c
         assert own_sum_count + (len(labs) - 1 - own_sum_count) * share <= 3
 
 
-def test_a_lab_keeps_its_share_unless_the_gain_exceeds_the_error_of_the_model():
+def test_a_lab_keeps_its_share_unless_its_lan_would_lengthen_the_step_by_a_tenth():
     labs = create_labs(*[1000] * 16)
     workload = create_workload(labs, 4096, window=2)
     labs["p00"] = labs["p00"]._replace(lan=25e6)
     assert solve_step(labs, workload, labs).shard_counts["p00"] > 200
     labs["p00"] = labs["p00"]._replace(lan=20e6)
     assert "p00" not in solve_step(labs, workload, labs).shard_counts
-    assert solve_step(labs, workload._replace(error_s=8.0), labs).shard_counts["p00"] > 200
 
 
-def test_links_that_show_a_common_slowdown_at_different_times_count_as_equal():
-    rates = [RateReport(25e6, 125e6), *[RateReport(120e6, 125e6, latest_bytes_per_s=25e6)] * 3]
-    division = solve_speeds([SpeedReport(rate, rate, is_probed=True) for rate in rates])
-    assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4)
+def create_cpu_speeds(core_counts):
+    return [SpeedReport(lan_bytes_per_s=125e6, cpu=CpuReport(n, 8.0, 8e-9)) for n in core_counts]
 
 
-@pytest.mark.parametrize("first_cost", [1e-9, 3e-9])
-def test_unmeasured_links_have_the_rate_of_the_lan_so_a_slower_cpu_loses_few_chunks(first_cost):
-    costs = [first_cost, 3e-9, 3e-9, 5e-9]
-    speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
-    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([0.25] * 4, abs=0.05)
+@pytest.mark.parametrize("first_core_count", [18, 6])
+def test_unmeasured_links_have_the_rate_of_the_lan_so_a_slower_cpu_loses_few_chunks(
+    first_core_count,
+):
+    division = solve_speeds(create_cpu_speeds([first_core_count, 6, 6, 3.6]))
+    assert list(division.chunk_shares.values()) == pytest.approx([0.25] * 4, abs=0.05)
 
 
-def test_a_peer_that_merges_faster_than_the_median_gets_no_more_chunks():
-    costs = [7e-9, *[20e-9] * 7]
-    speeds = [SpeedReport(lan_bytes_per_s=125e6, merge_s_per_byte=cost) for cost in costs]
-    assert list(solve_speeds(speeds).chunk_shares.values()) == pytest.approx([1 / 8] * 8)
+def test_a_peer_with_more_cores_gets_no_more_chunks_while_the_links_are_the_limit():
+    division = solve_speeds(create_cpu_speeds([18, *[6] * 7]))
+    assert list(division.chunk_shares.values()) == pytest.approx([1 / 8] * 8, rel=0.01)
 
 
 @pytest.mark.parametrize(("window", "keeps_share"), [(1, False), (2, True)])
 def test_two_open_steps_hide_a_moderate_overrun(window, keeps_share):
     peers = {}
-    for index, overrun in enumerate([1.0, 1.0, 1.0, 1.9]):
+    for index, overrun in enumerate([1.0, 1.0, 1.0, 1.5]):
         overruns = Overruns(tuple((step, overrun) for step in range(1, 5)), None, 8.0)
         capacity = Capacity(200, 120, Throughput(2.0, 20.0), overruns, max_open_steps=2)
         peers[f"p{index:02}"] = Heartbeat(pool=PoolReport(capacity=capacity))
-    division, _ = solve_labs(estimate_labs(peers, 5, GRADIENT_BYTES, window), window=window)
-    assert (division.shard_counts["p03"] == 128) == keeps_share
+    division, _ = solve_labs(estimate_labs(peers, 5), window=window, shard_count=1024)
+    assert (division.shard_counts["p03"] == 256) == keeps_share
+
+
+@pytest.mark.parametrize(("measured_rate", "expected_rate"), [(4.7e6, 25e6), (2e6, 2e6)])
+def test_a_lab_with_few_direct_links_is_slow_only_far_below_its_share(measured_rate, expected_rate):
+    names = [f"p{index:02}" for index in range(16)]
+    peers = dict.fromkeys(names, Heartbeat(speed=create_speed(25e6)))
+    links = LinkReport(
+        live_members=tuple(names[:15]), relay_names=dict.fromkeys(names[4:15], "p00")
+    )
+    peers["p15"] = Heartbeat(speed=create_speed(measured_rate), links=links)
+    assert estimate_labs(peers, 1)["p15"].downlink == expected_rate

@@ -30,12 +30,15 @@ class MeteredPeer:
             runtime=SimpleNamespace(get_time=lambda: self._time),
             neighbors=SimpleNamespace(
                 name="own",
+                timeout_s=2.0,
                 reachable=dict.fromkeys(self._links, HEARTBEAT),
                 list_names=self._links.keys,
                 get_link=self._links.get,
             ),
             replica=SimpleNamespace(step=1, gradient_bytes=1 << 28),
-            ports=SimpleNamespace(measure_pool_bytes=Traffic, measure_relayed_bytes=lambda: 0),
+            ports=SimpleNamespace(
+                measure_pool_bytes=Traffic, measure_relayed_bytes=int, measure_cpu_s=float
+            ),
         )
         self._meter = SpeedMeter(context, dict)
 

@@ -1,7 +1,10 @@
 """Estimates and plans on links that flows share. In simulated time, at the 355M model's ratios."""
 
+import re
+
 import pytest
 
+from burstmesh.monitoring.monitor import _describe_shortfall
 from tests.support.lab_model import Lab, ModelMesh
 
 
@@ -52,7 +55,7 @@ def test_a_peer_with_a_quarter_of_the_cpu_loses_chunks_first():
     mesh = create_mesh([Lab(peer_slowdown=slowdown) for slowdown in (20, 20, 20, 80)])
     mesh.run_steps(6)
     assert all(all(mesh.count_shards(step)) for step in mesh.plans)
-    *other_counts, slow_count = (len(mesh.plans[6].owners[peer.name]) for peer in mesh.peers)
+    *other_counts, slow_count = (len(mesh.plans[6].owners.get(p.name, ())) for p in mesh.peers)
     assert len(mesh.plans[1].owners["p03"]) == 12 and slow_count < 9 < min(other_counts)
 
 
@@ -60,8 +63,9 @@ def test_a_lab_that_cannot_keep_up_is_named_with_the_batch_that_it_needs():
     mesh = create_mesh([Lab(), Lab(), Lab(), Lab(link_share=0.05)])
     assert max(mesh.run_steps(3)[1:]) < 30
     node = mesh.peers[1].node
-    ((name, batch),) = node.leadership.find_lagging_labs(node.get_peers()).items()
-    assert name == "p03" and 2000 < batch < 8000
+    ((name, shortfall),) = node.leadership.find_lagging_labs(node.get_peers()).items()
+    assert name == "p03" and 2000 < shortfall.batch_sequences < 8000
+    assert re.fullmatch(r"[2-5]\.\dx its uplink", _describe_shortfall(shortfall))
 
 
 @pytest.mark.parametrize("is_leader", [False, True], ids=["relayed leader", "leading relay"])

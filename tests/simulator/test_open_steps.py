@@ -5,6 +5,7 @@ from unittest.mock import Mock, call
 
 import pytest
 
+from burstmesh.mesh.planning.cpu_meter import CpuMeter
 from burstmesh.testbed.memory_faults import flip_bit
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -174,7 +175,9 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it(caplog
 
 @pytest.mark.parametrize("is_leader", [False, True])
 @pytest.mark.parametrize("fault", [None, "retraction", "bit_flip"])
-def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault):
+def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault, monkeypatch):
+    """The slowdown only prolongs the evaluation, so it is hidden from the planner."""
+    monkeypatch.setattr(CpuMeter, "add_sample", lambda *arguments: None)
     lab = create_lab(is_leader=is_leader)
     node, paused = lab.peer.node, pause_workers(lab.others[-1])
     lab.wait_until(lambda: has_computed(lab.peer, lab.step + 1))

@@ -48,8 +48,8 @@ UPDATE_S_PER_VALUE = 3e-9
 """The peer's optimizer pass."""
 MUON_FLOPS_PER_S = 1.4e12
 """Of six threads with AVX-512 BF16, without the overlap with the gather (journal/muon.md)."""
-MERGE_S_PER_BYTE = 2e-9
-"""A peer's time for each byte of the sums that it merges, and of the finished chunks."""
+TRAFFIC_S_PER_BYTE = 1.5e-9
+"""The time of a peer's cores for each byte that it sends or receives, coding included."""
 STEP_OVERHEAD = 1.3
 """A pool's time over that of its two phases, from the slowest worker and from transfer costs."""
 BUSY_OVERHEAD = 1.12
@@ -297,7 +297,7 @@ def _estimate_labs(
             downlink=lab.megabits_per_s * 1e6 / 8,
             lan=(lab.lan_megabits_per_s or lab.megabits_per_s) * 1e6 / 8,
             update_s=update_s / lab.peer_speed,
-            merge_s_per_byte=MERGE_S_PER_BYTE / lab.peer_speed,
+            traffic_s_per_byte=TRAFFIC_S_PER_BYTE / lab.peer_speed,
             round_trip_s=hardware.round_trip_s,
             max_open_steps=setups[index].max_open_steps,
             relay_names={
@@ -409,8 +409,10 @@ def _get_peer_links(
     """Return the traffic of each peer's interface: its pool's, and the all-reduce."""
     links, relayed_bytes = [], model.count_relayed_bytes(shares)
     for name, pool in zip(model.labs, pools, strict=True):
-        sizes = model.count_bytes(name, relayed_bytes[name])
-        sent, received = (size.evaluate_at(shares.get(name, 0.0)) for size in sizes)
+        sizes = model.count_bytes(name)
+        sent, received = (
+            size.evaluate_at(shares.get(name, 0.0), relayed_bytes[name]) for size in sizes
+        )
         links.append(
             LinkTraffic(
                 name=name,

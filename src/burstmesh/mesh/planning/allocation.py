@@ -13,9 +13,8 @@ REALLOCATION_SLACK = 1.2
 
 def allocate_shards(labs: Labs, shards: ShardRange) -> list[ShardAssignment]:
     """Split `shards` so that the last lab ends soonest."""
-    start, stop = shards
-    counts = divide_shards({name: lab.throughput for name, lab in labs.items()}, stop - start)
-    return assign_ranges(counts, start)
+    throughputs = {name: lab.throughput for name, lab in labs.items()}
+    return assign_ranges(divide_shards(throughputs, shards[1] - shards[0]), shards[0])
 
 
 def assign_ranges(counts: Mapping[str, int], start: int = 0) -> list[ShardAssignment]:

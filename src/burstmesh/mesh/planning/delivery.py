@@ -3,7 +3,7 @@
 A link may carry heartbeats and no gradient. So once a step's shards are computed, the leader counts
 the chunks that each link still owes. A link that keeps delivering them is never lost. One that does
 not is timed while a majority with workers has nothing left to exchange, and could continue alone.
-Chunks of later steps may precede the owed ones in the recipient's queue, so they count as progress.
+Other chunks may precede the owed ones at either end or at a relay, so any link's count as progress.
 """
 
 import logging
@@ -34,9 +34,9 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Stall:
     owed_count: int
-    later_count: int
+    total_count: int
     reported_at: float
-    """At the last progress: the link's owed chunks, and its recipient's later chunks and clock."""
+    """At the last progress: the link's owed chunks, all peers' chunks, the recipient's clock."""
     duration_s: float = 0.0
 
 
@@ -79,18 +79,18 @@ class DeliveryMonitor:
         step_s = age_s - max((stall.duration_s for stall in stalls), default=0.0)
         limit_s = max(self._min_stall_s, step_s / 2)
         min_progress = limit_s / max(3 * limit_s, MAX_DELIVERY_STEPS * step_s)
-        min_later_count = min_progress * sum(map(len, plan.owners.values()))
-        later_counts = {n: count_received_chunks(h, plan.step + 1) for n, h in peers.items()}
+        min_total_count = min_progress * sum(map(len, plan.owners.values()))
+        total_count = sum(count_received_chunks(h, plan.step) for h in peers.values())
         for link, count in owed_counts.items():
-            stall, later_count = self._stalls.get(link), later_counts[link[1]]
+            stall = self._stalls.get(link)
             if (
                 stall
                 and 0 <= stall.owed_count - count < min_progress * stall.owed_count
-                and later_count - stall.later_count < min_later_count
+                and total_count - stall.total_count < min_total_count
             ):
                 stall.duration_s += elapsed_s
             else:
-                self._stalls[link] = _Stall(count, later_count, peers[link[1]].links.sent_at)
+                self._stalls[link] = _Stall(count, total_count, peers[link[1]].links.sent_at)
         # A busy recipient reports rarely, so only the time that it has reported counts.
         durations_s = {
             link: min(stall.duration_s, peers[link[1]].links.sent_at - stall.reported_at)
@@ -133,6 +133,17 @@ def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: He
     )
     is_computed |= assignment.shards in heartbeat.pool.later_steps.get(step, ())
     return is_computed or heartbeat.pool.working_step > step
+
+
+def get_undelivered_share(plan: Plan, assignment: ShardAssignment, peers: Heartbeats) -> float:
+    """Return the share of the chunks whose owners need the sum of `assignment`, and lack it."""
+    missing_count = 0
+    for owner in plan.owners.keys() & peers.keys():
+        heartbeat = peers[owner]
+        mask = plan.owners[owner].mask & ~heartbeat.get_finished_mask(plan.step)
+        received_mask = heartbeat.get_step_report(plan.step).get_received_mask(assignment.shards)
+        missing_count += (mask & ~received_mask).bit_count()
+    return missing_count / max(1, sum(map(len, plan.owners.values())))
 
 
 def list_awaited_senders(plan: Plan, owner: str, report: StepReport) -> tuple[str, ...]:
@@ -195,7 +206,8 @@ def _list_pairs(links: Collection[tuple[str, str]]) -> list[MemberPair]:
 
 def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority: int) -> set[str]:
     """Return few labs that touch all `links` and leave a majority with cores, if there are any."""
-    core_counts = {name: _count_cores([name], peers) for name in peers}
+    pools = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
+    core_counts = {name: pool.core_count * bool(pool.worker_count) for name, pool in pools.items()}
 
     def extend_selection(selected: set[str]) -> set[str]:
         others = peers.keys() - selected
@@ -212,9 +224,3 @@ def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority
         return extend_selection(selected | {name}) or extend_selection(selected | other_ends)
 
     return extend_selection(set())
-
-
-def _count_cores(names: Collection[str], peers: Heartbeats) -> int:
-    return sum(
-        peers[n].pool.capacity.core_count for n in names if peers[n].pool.capacity.worker_count
-    )

@@ -1,8 +1,9 @@
-"""The finish-time estimate of a lab: its pool's `Throughput`, times the lab's overrun.
+"""The finish-time estimate of a lab: its pool's `Throughput`, plus the lab's overrun.
 
 A pool derives its throughput from CPU time, which has little noise and omits every wait for the
 corpus, for weights, for links and for retries. So the lab's peer also times whole assignments. The
-*overrun* is that time over the pool's estimate. See journal/lab-rates.md.
+*overrun* is that time over the pool's estimate, and its excess counts as a latency, since transfers
+do not shrink with the share. See journal/lab-rates.md.
 """
 
 import math
@@ -103,10 +104,15 @@ class AssignmentTimer:
         return Overruns(tuple(self._samples), open_sample, self._expected_s)
 
     def _measure_overrun(self, timed: _TimedAssignment, pool: PoolCapacity, now: float) -> Sample:
-        """The result is at least 1, since a pool that has just lost workers expects too much."""
+        """The result is at least 1, since a pool that has just lost workers expects too much.
+
+        The excess is relative to at least a shard on each core, so a small share does not raise it.
+        """
         throughput = pool.throughput or _multiply_cores(UNMEASURED_CORE, pool.core_count)
-        self._expected_s = throughput.estimate_end_s(timed.shards[1] - timed.shards[0])
-        return timed.step, max(1.0, (now - timed.started_at) / self._expected_s)
+        shard_count = timed.shards[1] - timed.shards[0]
+        self._expected_s = throughput.estimate_end_s(max(shard_count, pool.core_count))
+        excess_s = now - timed.started_at - throughput.estimate_end_s(shard_count)
+        return timed.step, 1 + max(0.0, excess_s) / self._expected_s
 
 
 def estimate_pools(capacities: Mapping[str, Capacity], overruns: Mapping[str, float]) -> Labs:
@@ -127,12 +133,10 @@ def estimate_pools(capacities: Mapping[str, Capacity], overruns: Mapping[str, fl
             # The first assignment's CPU time mostly shows how recently the workers have started.
             if len(capacity.overruns.samples) > 1 or high > THROUGHPUT_NOISE_RATIO * low:
                 pool = capacity.throughput
-        overrun = overruns[name]
-        # The excess may not shrink with the share, as when the weights are slow to arrive.
-        min_s = max(pool.min_s * overrun, (overrun - 1) * capacity.overruns.expected_s)
         is_cold = not (capacity.throughput or capacity.overruns.expected_s)
-        latency_s = (pool.latency_s + is_cold * cold_start_s) * overrun
-        throughput = Throughput(latency_s, pool.shards_per_s / overrun, min_s)
+        excess_s = max(0.0, overruns[name] - 1) * capacity.overruns.expected_s
+        delay_s = is_cold * cold_start_s + excess_s
+        throughput = Throughput(pool.latency_s + delay_s, pool.shards_per_s, pool.min_s + excess_s)
         labs[name] = LabEstimate(
             core_count, throughput, is_cold=is_cold, max_open_steps=capacity.max_open_steps
         )

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from burstmesh.mesh.messages import Capacity, Heartbeat, RateReport, SpeedReport
+from burstmesh.mesh.messages import Capacity, Heartbeat, SpeedReport
 
 RELAY_FAILOVER_S = 8.0
 """A relayed link that closes is expected back, through another relay, within this time."""
@@ -27,11 +27,10 @@ class LabMemory:
             self._capacities[name] = capacity
         if heartbeat.speed.is_probed:
             self._speeds[name] = heartbeat.speed
-        closed_names = self._relayed_names.get(name, set()).difference(links.live_members)
-        self._relayed_names[name] = closed_names | links.relay_names.keys()
+        self._relayed_names.setdefault(name, set()).update(links.relay_names)
 
     def is_relayed(self, name: str, other_name: str) -> bool:
-        """Return whether the latest link between these members had a relay."""
+        """Return whether these members have used a relay, to which a direct link falls back."""
         names = self._relayed_names
         return other_name in names.get(name, ()) or name in names.get(other_name, ())
 
@@ -54,11 +53,9 @@ class LabMemory:
         if not speed.is_probed and (old_speed := self._speeds.get(name)):
             speed = replace(
                 speed,
-                uplink=_select_rate(speed.uplink, old_speed.uplink),
-                downlink=_select_rate(speed.downlink, old_speed.downlink),
-                total_bytes_per_s=speed.total_bytes_per_s or old_speed.total_bytes_per_s,
-                update_s=speed.update_s or old_speed.update_s,
-                merge_s_per_byte=speed.merge_s_per_byte or old_speed.merge_s_per_byte,
+                uplink=speed.uplink if speed.uplink.bytes_per_s else old_speed.uplink,
+                downlink=speed.downlink if speed.downlink.bytes_per_s else old_speed.downlink,
+                cpu=speed.cpu or old_speed.cpu,
                 is_probed=True,
             )
             heartbeat = replace(heartbeat, speed=speed)
@@ -73,7 +70,3 @@ class LabMemory:
             )
             heartbeat = replace(heartbeat, pool=replace(heartbeat.pool, capacity=capacity))
         return heartbeat
-
-
-def _select_rate(rate: RateReport, old_rate: RateReport) -> RateReport:
-    return rate if rate.bytes_per_s else old_rate

@@ -5,7 +5,7 @@ from collections.abc import Collection, Sequence
 
 from burstmesh.mesh.messages import Plan, ShardAssignment
 from burstmesh.mesh.planning.allocation import assign_ranges
-from burstmesh.mesh.planning.solver import MIN_GAIN, MIN_RETURN_SHARE, interleave_chunks, solve_step
+from burstmesh.mesh.planning.solver import MIN_GAIN, interleave_chunks, solve_with_hysteresis
 from burstmesh.mesh.planning.step_model import Division, Labs, Workload, estimate_step_s
 from burstmesh.training.shards import ChunkSet
 
@@ -37,8 +37,8 @@ class PlanChoice:
         last_plan: Plan | None,
     ) -> tuple[list[ShardAssignment], dict[str, ChunkSet]]:
         """`last_plan` is the issued one of `step`, or else that of the previous step."""
-        last = self._get_division(last_plan) if last_plan else Division({}, {})
-        best = _solve_with_hysteresis(labs, workload, possible_owners, last)
+        last = get_division(last_plan, self._chunk_sizes) if last_plan else Division({}, {})
+        best = solve_with_hysteresis(labs, workload, possible_owners, last.shard_counts)
         self.step_s = estimate_step_s(labs, workload, best)
         roles = ({name for name, lab in labs.items() if lab.core_count}, set(possible_owners))
         last_pools, last_owners = self._roles or roles
@@ -83,14 +83,6 @@ class PlanChoice:
         is_outdated = grown_names or moves_chunks or has_new_pool
         return self._forgone_gain < MAX_FORGONE_GAIN and not is_outdated
 
-    def _get_division(self, plan: Plan) -> Division:
-        sizes = dict(self._chunk_sizes)
-        total_size = sum(sizes.values())
-        return Division(
-            {name: plan.count_shards(name) for name in plan.list_contributors()},
-            {n: sum(sizes[i] for i in chunks) / total_size for n, chunks in plan.owners.items()},
-        )
-
     def _list_assignments(
         self, step: int, labs: Labs, workload: Workload, division: Division, last: Division
     ) -> list[ShardAssignment]:
@@ -117,18 +109,10 @@ class PlanChoice:
         return assignments
 
 
-def _solve_with_hysteresis(
-    labs: Labs, workload: Workload, possible_owners: Collection[str], last: Division
-) -> Division:
-    """A lab whose link barely keeps up would otherwise come and go with its estimate's noise."""
-    best = solve_step(labs, workload, possible_owners)
-    rates = {name: labs[name].throughput.shards_per_s for name in best.shard_counts}
-    min_s = MIN_RETURN_SHARE * workload.shard_count / sum(rates.values())
-    link_rates = {name: min(lab.uplink, lab.downlink) for name, lab in labs.items()}
-    slowest_rate = min((link_rates[n] for n in last.shard_counts if n in labs), default=0.0)
-    marginal = {
-        name: labs[name]._replace(core_count=0)
-        for name, count in best.shard_counts.items()
-        if link_rates[name] < slowest_rate and count < min_s * rates[name]
-    }
-    return solve_step({**labs, **marginal}, workload, possible_owners) if marginal else best
+def get_division(plan: Plan, chunk_sizes: Sequence[tuple[int, int]]) -> Division:
+    sizes = dict(chunk_sizes)
+    total_size = sum(sizes.values())
+    return Division(
+        {name: plan.count_shards(name) for name in plan.list_contributors()},
+        {n: sum(sizes[i] for i in chunks) / total_size for n, chunks in plan.owners.items()},
+    )

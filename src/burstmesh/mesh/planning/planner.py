@@ -2,10 +2,11 @@
 
 Each step gets one plan, a step ahead. Until a peer has begun it, the plan is checked again when a
 lab, pool or link comes or goes, and when the previous step's shards are computed. A step in
-progress is only repaired: a failed peer's chunks move, `StepRepair` moves or repeats shards, and
-everything else stays. One end of a lost link (`DeliveryMonitor`) is treated like a failed lab.
+progress is only repaired: a failed or slow peer's chunks move, `StepRepair` repeats shards,
+and all else stays. One end of a lost link (`DeliveryMonitor`) is treated like a failed lab.
 """
 
+import logging
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TypeAlias
@@ -18,16 +19,24 @@ from burstmesh.mesh.chunk_sender import MIN_CODED_BYTES
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.messages import Capacity, Heartbeat, Plan, ShardAssignment
 from burstmesh.mesh.pipeline import get_min_committed_step
-from burstmesh.mesh.planning.delivery import DeliveryMonitor, count_owed_chunks, list_computed
+from burstmesh.mesh.planning.delivery import (
+    DeliveryMonitor,
+    Heartbeats,
+    count_owed_chunks,
+    count_received_chunks,
+    list_computed,
+)
 from burstmesh.mesh.planning.lab_memory import RELAY_FAILOVER_S, LabMemory
 from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
-from burstmesh.mesh.planning.plan_choice import PlanChoice
-from burstmesh.mesh.planning.repair import StepRepair
+from burstmesh.mesh.planning.plan_choice import PlanChoice, get_division
+from burstmesh.mesh.planning.repair import StepRepair, find_slow_contributors, find_slow_owners
 from burstmesh.mesh.planning.solver import (
+    Shortfall,
     divide_chunks,
     find_lagging_labs,
     interleave_chunks,
     solve_step,
+    solve_with_hysteresis,
 )
 from burstmesh.mesh.planning.step_model import (
     CODED_SHARE,
@@ -37,7 +46,6 @@ from burstmesh.mesh.planning.step_model import (
     Workload,
     estimate_step_s,
 )
-from burstmesh.mesh.planning.step_times import StepTimes
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Runtime
 from burstmesh.training.shards import ChunkSet
@@ -54,10 +62,13 @@ SHORT_STEP_S = 3.0
 """Shorter steps are planned as early as possible, since a plan takes a tick and a hop."""
 RECHECK_INTERVAL_S = 2.0
 """While a step waits only for its exchange, the next plan is checked this often."""
+MAX_AGE_RATIO = 4.0
+"""A step that exceeds both its prediction and the last two steps this much has had an outage."""
 SLOW_LEADER_RATIO = 1.5
-"""A leader resigns if its download takes over a step, and this multiple of a majority's."""
+"""A leader resigns if its download or pass takes over a step, and this multiple of a majority's."""
 
-Heartbeats: TypeAlias = Mapping[str, Heartbeat]
+logger = logging.getLogger(__name__)
+
 Work: TypeAlias = tuple[Sequence[ShardAssignment], dict[str, ChunkSet]]
 
 
@@ -83,7 +94,10 @@ class Planner:
         self._choice = PlanChoice(self._chunk_sizes)
         self._conditions: dict[int, object] = {}
         """Those under which this leader last checked each step's plan."""
-        self._times = StepTimes()
+        self._predictions_s: dict[int, float] = {}
+        self._relayed_count, self._has_new_routes = 0, False
+        self._begun_at: dict[int, float] = {}
+        self._commit_times: dict[int, float] = {}
         self._provisional_steps: set[int] = set()
         """Their plans were made without core counts."""
         self._max_core_counts: dict[str, int] = {}
@@ -109,11 +123,18 @@ class Planner:
 
     def find_lagging_labs(
         self, peers: Heartbeats, step: int, member_count: int, gradient_bytes: int
-    ) -> dict[str, int]:
-        """For each lab that is too slow for `step`, return the batch that would include it."""
+    ) -> dict[str, Shortfall]:
+        """Return the labs with workers that have no shards of `step` because they are too slow."""
+        plan = self._get_plans().get(step)
+        names = plan.list_contributors() if plan else []
+        idle_names = {n for n, h in peers.items() if h.pool.capacity.worker_count} - set(names)
+        if not idle_names:
+            return {}
         workload = self._estimate_workload(step, member_count, gradient_bytes)
-        labs = estimate_labs(peers, step, gradient_bytes, workload.window)
-        return find_lagging_labs(labs, workload, solve_step(labs, workload, labs))
+        labs = estimate_labs(peers, step)
+        division = solve_with_hysteresis(labs, workload, labs, names)
+        shortfalls = find_lagging_labs(labs, workload, division)
+        return {name: shortfalls[name] for name in idle_names & shortfalls.keys()}
 
     def revise_plans(
         self,
@@ -129,7 +150,10 @@ class Planner:
         first_step = peers[leader].committed_step + 1
         self._repairs = {step: r for step, r in self._repairs.items() if step >= first_step}
         self._conditions = {step: c for step, c in self._conditions.items() if step >= first_step}
-        self._times.record_commit(first_step - 1, now)
+        self._predictions_s = {s: t for s, t in self._predictions_s.items() if s >= first_step}
+        self._begun_at = {step: time for step, time in self._begun_at.items() if step >= first_step}
+        commits = {first_step - 1: now} | self._commit_times
+        self._commit_times = {s: time for s, time in commits.items() if s >= max(1, first_step - 3)}
         self._provisional_steps = {s for s in self._provisional_steps if s >= first_step - 1}
         is_large = sum(h.pool.capacity.core_count for h in peers.values()) > MAX_PROVISIONAL_CORES
         self._pool_names = {
@@ -139,6 +163,8 @@ class Planner:
         settling_s = ABSENT_SETTLING_S if is_large and pool_count < member_count else SETTLING_S
         is_settling = member_count > 1 and self._is_settling(peers, settling_s)
         self._find_cut_links(peers, timeout_s)
+        count = sum(len(heartbeat.links.relay_names) for heartbeat in peers.values())
+        self._relayed_count, self._has_new_routes = count, count != self._relayed_count
 
         plans = dict(self._get_plans())
         revised_plans, self.is_leader_link_slow, self.is_leader_late = [], False, False
@@ -146,7 +172,7 @@ class Planner:
         # The step that needs the first one's gradient is planned late, to use its measurements.
         finished_count = peers[leader].get_finished_mask(first_step).bit_count()
         is_due = 2 * finished_count > len(self._chunk_sizes) or first_step + 2 in plans
-        is_due |= self._times.predictions_s.get(first_step, 0.0) < SHORT_STEP_S
+        is_due |= self._predictions_s.get(first_step, 0.0) < SHORT_STEP_S
         last_step = min(first_step + 1 + delay * is_due, peers[leader].last_step)
         for step in range(first_step, last_step + 1):
             plan = plans.get(step)
@@ -162,7 +188,7 @@ class Planner:
             workload = self._estimate_workload(step, member_count, gradient_bytes)
             is_begun = any(heartbeat.pool.has_begun(step) for heartbeat in peers.values())
             if plan and plan.assignments and is_begun:
-                self._times.record_start(step, now)
+                self._begun_at.setdefault(step, now)
             if plan and plan.assignments and is_begun and step == first_step:
                 self.is_leader_late = leader in self._check_deliveries(plan, usable, workload)
             excluded = self._deliveries.find_excluded_labs(usable, workload.majority, now)
@@ -194,8 +220,7 @@ class Planner:
         if gradient_bytes > MIN_CODED_BYTES * len(self._chunk_sizes):
             gradient_bytes = round(CODED_SHARE * gradient_bytes)
         window = step - self._run.get_version_step(step)
-        workload = estimate_workload(shard_count, gradient_bytes, majority, window)
-        return workload._replace(error_s=self._times.error_s)
+        return estimate_workload(shard_count, gradient_bytes, majority, window)
 
     def _check_deliveries(self, plan: Plan, usable: Heartbeats, workload: Workload) -> set[str]:
         failovers = {
@@ -203,12 +228,15 @@ class Planner:
         } - self._cut_links
         counts = count_owed_chunks(plan, workload.shard_count, usable)
         counts = {link: count for link, count in counts.items() if frozenset(link) not in failovers}
-        if plan.step not in self._times.predictions_s:  # An earlier leader has planned it.
-            labs = estimate_labs(usable, plan.step, workload.gradient_bytes, workload.window)
+        if plan.step not in self._predictions_s:  # An earlier leader has planned it.
+            labs = estimate_labs(usable, plan.step)
             division = solve_step(labs, workload, labs)
-            self._times.predictions_s[plan.step] = estimate_step_s(labs, workload, division)
+            self._predictions_s[plan.step] = estimate_step_s(labs, workload, division)
         now = self._runtime.get_time()
-        age_s = self._times.get_age_s(plan.step, now)
+        times = self._commit_times
+        recent_s = sum(times[step] - times.get(step - 1, times[step]) for step in times) / 2
+        usual_s = max(self._predictions_s[plan.step], recent_s)
+        age_s = min(now - self._begun_at[plan.step], MAX_AGE_RATIO * usual_s)
         return self._deliveries.check_deliveries(
             plan, counts, age_s, usable, workload.majority, now
         )
@@ -269,36 +297,52 @@ class Planner:
         sizes = {n: (c.core_count.bit_length(), bool(c.throughput)) for n, c in capacities.items()}
         probes = (a for a in (previous.assignments if previous else ()) if a.is_probe)
         samples = [capacities[a.name].overruns.samples for a in probes if a.name in capacities]
-        conditions = (pools, sizes, samples, owners, previous and previous.version, period)
+        version = previous and previous.version
+        conditions = (pools, sizes, samples, owners, version, period, self._relayed_count)
         if plan and self._conditions.get(step) == (conditions, plan.assignments, plan.owners):
             return plan.assignments, plan.owners
-        labs = estimate_labs(usable, step, workload.gradient_bytes, workload.window)
+        labs = estimate_labs(usable, step)
         last_plan = plan if plan and plan.assignments else previous
         assignments, chunks = self._choice.plan_step(step, labs, workload, owners, last_plan)
         self._conditions[step] = (conditions, tuple(assignments), chunks)
-        self._times.predictions_s[step] = self._choice.step_s
+        self._predictions_s[step] = self._choice.step_s
         self._provisional_steps = self._provisional_steps - {step} | (set() if pools else {step})
-        self.is_leader_link_slow = _is_slow_leader(leader, labs, workload, self._choice.step_s)
+        self.is_leader_link_slow |= _is_slow_leader(leader, labs, workload, self._choice.step_s)
         return assignments, chunks
 
     def _repair_step(self, plan: Plan, usable: Heartbeats, workload: Workload, leader: str) -> Work:
         usable = _omit_unstarted(plan, usable, leader)
-        repair = self._repairs.setdefault(plan.step, StepRepair(workload))
+        repair = self._repairs.setdefault(plan.step, StepRepair(workload.shard_count))
         later_plans = [later for step, later in self._get_plans().items() if step > plan.step]
-        assignments = repair.repair_assignments(plan, usable, later_plans, self._runtime.get_time())
-        if set(assignments) - set(plan.assignments):
-            self._times.record_repair(plan.step)
+        labs = estimate_labs(usable, plan.step)
+        model = StepModel(labs, workload, [n for n in labs if plan.count_shards(n)] or labs)
+        now, step_s = self._runtime.get_time(), self._predictions_s.get(plan.step, math.inf)
+        slow_names = find_slow_contributors(plan, usable, model, step_s)
+        self.is_leader_link_slow |= leader in slow_names
+        peers = {name: heartbeat for name, heartbeat in usable.items() if name not in slow_names}
+        assignments = repair.repair_assignments(plan, peers, model, later_plans, now)
         contributors = {a.name for a in assignments if not a.is_probe and a.name in usable}
         possible_owners = self._list_possible_owners(usable, contributors, leader)
-        owners = {name: chunks for name, chunks in plan.owners.items() if name in possible_owners}
+        return assignments, self._repair_owners(plan, usable, model, possible_owners)
+
+    def _repair_owners(
+        self, plan: Plan, usable: Heartbeats, model: StepModel, names: Collection[str]
+    ) -> dict[str, ChunkSet]:
+        """Move a lost or slow owner's chunks among `names`, or all if routes change before sums."""
+        is_flowing = any(count_received_chunks(h, plan.step) for h in usable.values())
+        if self._has_new_routes and not is_flowing:
+            return interleave_chunks(divide_chunks(model, names), self._chunk_sizes)
+        shares = get_division(plan, self._chunk_sizes).chunk_shares
+        if slow_names := find_slow_owners(plan, usable, model, shares, names):
+            logger.info("step %d: moving the chunks of %s", plan.step, ", ".join(slow_names))
+            names = [name for name in names if name not in slow_names]
+        owners = {name: chunks for name, chunks in plan.owners.items() if name in names}
         if len(owners) < len(plan.owners):
             owned = ChunkSet(sum(chunks.mask for chunks in owners.values()))
             unowned = [(index, size) for index, size in self._chunk_sizes if index not in owned]
-            labs = estimate_labs(usable, plan.step, workload.gradient_bytes, workload.window)
-            model = StepModel(labs, workload, sorted(contributors or labs))
-            added = interleave_chunks(divide_chunks(model, possible_owners), unowned)
+            added = interleave_chunks(divide_chunks(model, names), unowned)
             owners |= {name: owners.get(name, ChunkSet()) | added[name] for name in added}
-        return assignments, owners
+        return owners
 
     def _list_possible_owners(
         self, names: Collection[str], contributors: Collection[str], leader: str
@@ -320,7 +364,8 @@ def _is_incomplete(peers: Heartbeats) -> bool:
 
 def _is_slow_leader(leader: str, labs: Labs, workload: Workload, step_s: float) -> bool:
     times_s = {
-        name: workload.gradient_bytes / lab.downlink + ROUND_TRIP_COUNT * lab.round_trip_s
+        name: max(workload.gradient_bytes / lab.downlink, lab.update_s)
+        + ROUND_TRIP_COUNT * lab.round_trip_s
         for name, lab in labs.items()
     }
     majority_s = sorted(times_s.values())[: workload.majority][-1]

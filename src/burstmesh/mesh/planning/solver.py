@@ -2,12 +2,13 @@
 
 import heapq
 import math
-from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
+from operator import itemgetter
+from typing import NamedTuple
 
 from burstmesh.mesh.planning.step_model import (
     ChunkShares,
-    Cost,
     Cycle,
     Division,
     Labs,
@@ -22,57 +23,80 @@ from burstmesh.training.shards import ChunkSet
 MIN_GAIN = 0.05
 """Predicted times that differ by less than this share count as equal."""
 EXCLUSION_GAIN = 0.1
-"""A pool is left out only for this gain, which exceeds the model's usual error."""
-MIN_RETURN_SHARE = 0.25
-"""A lab that has lost its shards returns only with this much of a full share."""
+MIN_EXCLUSION_GAIN_S = 0.25
+"""A pool is left out only for both gains. The model omits the fixed costs of a tiny step."""
+MIN_SHARE = 0.4
+"""Any contributor sends a whole sum and can delay a step, so it needs this much of a full share."""
+MAX_RETURN_LOAD = 0.85
+"""A slower lab returns once it needs at most this share of a step, or shortens the step to it."""
 MAX_SHARE_RATIO = 2.0
 """An owner gets more than this multiple of an equal share only if that gains `MIN_GAIN`."""
 
-_RELAYED_SHARE_STEPS = 4
+_NORM_EXPONENTS = [4 * 1.025**index for index in range(100)]
+"""A low exponent allows large changes, and a high one approaches the maximum."""
+_MIN_SHARE_RATIO = 0.1
+"""An owner with less than this multiple of an equal share gets none."""
 _BISECTION_PRECISION = 1e-4
 _MIN_TIME_S = 1e-6
 
 
+class Shortfall(NamedTuple):
+    """A lab would get shards with `ratio` times its `resource`, or from `batch_sequences` on."""
+
+    resource: str
+    ratio: float
+    batch_sequences: int
+
+
 def solve_step(labs: Labs, workload: Workload, possible_owners: Collection[str]) -> Division:
-    """A lab with cores gets no shards only if a single one would lengthen the step."""
+    """A lab with cores gets no shards only if a small share would lengthen the step."""
     pools = [name for name, lab in labs.items() if lab.core_count] or list(labs)
-    division = _divide_among(labs, workload, pools, possible_owners)
-    model = StepModel(labs, workload, division.shard_counts)
-    exchange_s = model.list_exchange_times_s(model.estimate_transfer_s(division.chunk_shares))[0]
-    fast_pools = [name for name in pools if max(model.list_link_times_s(name)) <= exchange_s]
-    if not fast_pools or division.shard_counts.keys() <= set(fast_pools):
-        return division
-    # The sums of labs with slow links have lengthened the exchange with which they were compared.
-    fast_division = _divide_among(labs, workload, fast_pools, possible_owners)
-    lagging = find_lagging_labs(labs, workload, fast_division)
-    names = [name for name in pools if name not in lagging]
-    reduced = _divide_among(labs, workload, names, possible_owners)
-    step_s, reduced_s = (estimate_step_s(labs, workload, d) for d in (division, reduced))
-    return reduced if reduced_s + workload.error_s < (1 - EXCLUSION_GAIN) * step_s else division
+    while True:
+        model = StepModel(labs, workload, pools)
+        shares = divide_chunks(model, possible_owners)
+        transfer_s = model.estimate_transfer_s(shares)
+        cycles = {name: model.estimate_cycle(name, transfer_s) for name in pools}
+        shard_counts = _divide_shards(cycles, workload.shard_count)
+        if len(shard_counts) == len(pools):
+            return Division(shard_counts, shares)
+        pools = list(shard_counts)
 
 
-def find_lagging_labs(labs: Labs, workload: Workload, division: Division) -> dict[str, int]:
-    """For each pool that cannot keep up with `division`, return the batch with which it can."""
+def find_lagging_labs(labs: Labs, workload: Workload, division: Division) -> dict[str, Shortfall]:
+    """Return the pools without shards that cannot keep up with `division`."""
     model = StepModel(labs, workload, division.shard_counts)
     transfer_s = model.estimate_transfer_s(division.chunk_shares)
-    exchange_s = model.list_exchange_times_s(transfer_s)[0]
-    cycles = {
-        name: model.estimate_cycle(name, transfer_s, exchange_s)
-        for name, lab in labs.items()
-        if lab.core_count
-    }
-    step_s = estimate_step_s(labs, workload, division)
+    cycles = {n: model.estimate_cycle(n, transfer_s) for n, lab in labs.items() if lab.core_count}
+    step_s, shortfalls = estimate_step_s(labs, workload, division), {}
 
-    def find_min_batch(cycle: Cycle) -> int:
-        rate = MIN_RETURN_SHARE * cycle.throughput.shards_per_s
-        min_s = _find_min_time_s(lambda time_s: cycle.count_shards(time_s) > rate * time_s)
+    def find_min_batch(cycle: Cycle, min_s: float) -> int:
+        rate = MIN_SHARE * cycle.throughput.shards_per_s
+        min_s = max(min_s, _find_min_time_s(lambda s: cycle.count_shards(s) > rate * s))
         return 1 + max(workload.shard_count, sum(c.count_shards(min_s) for c in cycles.values()))
 
-    return {
-        name: find_min_batch(cycle)
-        for name, cycle in cycles.items()
-        if name not in division.shard_counts and cycle.estimate_step_s(1) > step_s
-    }
+    for name in cycles.keys() - division.shard_counts.keys():
+        resource, time_s = max(model.list_min_times_s(name).items(), key=itemgetter(1))
+        if (time_s := time_s / MAX_RETURN_LOAD) <= step_s:
+            resource, time_s = "speed", cycles[name].estimate_step_s(1)
+        if time_s > step_s:
+            batch = find_min_batch(cycles[name], time_s)
+            shortfalls[name] = Shortfall(resource, time_s / step_s, batch)
+    return shortfalls
+
+
+def solve_with_hysteresis(
+    labs: Labs, workload: Workload, possible_owners: Collection[str], last_names: Collection[str]
+) -> Division:
+    """A lab that barely keeps up would come and go with noise, so it returns only with a margin."""
+    best = solve_step(labs, workload, possible_owners)
+    model = StepModel(labs, workload, best.shard_counts)
+    step_s = estimate_step_s(labs, workload, best)
+    times_s = {name: model.estimate_min_step_s(name) for name in best.shard_counts}
+    slowest_s = max((times_s[name] for name in last_names if name in times_s), default=math.inf)
+    limit_s = max(slowest_s, MAX_RETURN_LOAD * step_s)
+    marginal = {n: labs[n]._replace(core_count=0) for n in times_s if times_s[n] > limit_s}
+    reduced = solve_step({**labs, **marginal}, workload, possible_owners) if marginal else best
+    return best if step_s < MAX_RETURN_LOAD * estimate_step_s(labs, workload, reduced) else reduced
 
 
 def divide_chunks(model: StepModel, possible_owners: Collection[str]) -> ChunkShares:
@@ -103,85 +127,72 @@ def interleave_chunks(
     return {name: ChunkSet(mask) for name, mask in masks.items()}
 
 
-def _divide_among(
-    labs: Labs, workload: Workload, pools: Collection[str], possible_owners: Collection[str]
-) -> Division:
-    model = StepModel(labs, workload, pools)
-    shares = divide_chunks(model, possible_owners)
-    shard_counts = _divide_shards(model, model.estimate_transfer_s(shares))
-    if len(shard_counts) < len(pools):
-        return _divide_among(labs, workload, shard_counts, possible_owners)
-    return Division(shard_counts, shares)
-
-
-def _divide_shards(model: StepModel, transfer_s: float) -> dict[str, int]:
-    shard_count = model.workload.shard_count
-
-    def divide_with(exchange_s: float) -> tuple[float, dict[str, int]]:
-        cycles = {n: model.estimate_cycle(n, transfer_s, exchange_s) for n in model.contributors}
-        step_s = _find_min_time_s(
-            lambda time_s: sum(c.count_shards(time_s) for c in cycles.values()) >= shard_count
-        )
-        step_s += model.workload.error_s
-        names = [n for n, c in cycles.items() if c.count_shards(step_s / (1 - EXCLUSION_GAIN))]
-        # A lab's links take as long for one shard as for a full share.
-        limit_s = max(step_s, *(cycles[name].min_s for name in names))
-        limits = {name: cycle.count_shards(limit_s) for name, cycle in cycles.items()}
-        counts = Counter(names if len(names) <= shard_count else ())
-        rates = {n: Throughput(0.0, limits[n] - counts[n]) for n in limits if limits[n] > counts[n]}
-        counts.update(divide_shards(rates, shard_count - counts.total()))
-        return step_s, counts
-
-    candidates = list(map(divide_with, model.list_exchange_times_s(transfer_s)))
-    max_step_s = min(step_s for step_s, _ in candidates) / (1 - EXCLUSION_GAIN)
-    _, counts = max(
-        (candidate for candidate in candidates if candidate[0] <= max_step_s),
-        key=lambda candidate: (len(candidate[1]), -candidate[0]),
+def _divide_shards(cycles: Mapping[str, Cycle], shard_count: int) -> dict[str, int]:
+    step_s = _find_min_time_s(
+        lambda time_s: sum(c.count_shards(time_s) for c in cycles.values()) >= shard_count
     )
+    max_s = max(step_s / (1 - EXCLUSION_GAIN), step_s + MIN_EXCLUSION_GAIN_S)
+    cycles = {name: cycle for name, cycle in cycles.items() if cycle.count_shards(max_s)}
+    # A lab's links and its peer take as long for one shard as for a full share.
+    limit_s = max(step_s, *(cycle.min_s for cycle in cycles.values()))
+    limits = {name: cycle.count_shards(limit_s) for name, cycle in cycles.items()}
+    pools = {name: cycle.throughput.shards_per_s for name, cycle in cycles.items()}
+    full_s, equal_count = shard_count / sum(pools.values()), shard_count / len(pools)
+    # Each lab that leaves lengthens the step, in which the others can then deliver more.
+    shares = {n: (limits[n] + 1) / min(equal_count, pools[n] * full_s) for n in pools}
+    if shares[name := min(shares, key=shares.__getitem__)] < MIN_SHARE:
+        return _divide_shards({n: c for n, c in cycles.items() if n != name}, shard_count)
+    counts = Counter(list(limits) if len(limits) <= shard_count else ())
+    rates = {n: Throughput(0.0, limits[n] - counts[n]) for n in limits if limits[n] > counts[n]}
+    counts.update(divide_shards(rates, shard_count - counts.total()))
     return counts
 
 
 def _balance_owners(model: StepModel, names: Collection[str], max_share: float) -> ChunkShares:
-    relayed_names = [name for name in names if model.count_relayed_bytes({name: 1.0})]
-    direct_names = [name for name in names if name not in relayed_names]
-    shares = _fill_owners(model, names, 1.0, max_share, {})
-    if not (relayed_names and direct_names):
-        return shares
+    """Minimize a high norm of the times of all links and CPUs, which is about their maximum.
 
-    # An owner behind a relay also loads the relay's link, so such owners may do better with less.
-    def divide_with(relayed_share: float) -> ChunkShares:
-        relayed = _fill_owners(model, relayed_names, relayed_share, max_share, {})
-        return relayed | _fill_owners(model, direct_names, 1 - relayed_share, max_share, relayed)
+    Each iteration moves shares to the owners that add the least to it, at their relays too.
+    """
+    times = {name: model.list_owner_times(name) for name in model.labs}
+    relayed_bytes = {name: model.count_relayed_bytes({name: 1.0}) for name in names}
+    shares = dict.fromkeys(names, 1 / len(names))
+    for exponent in _NORM_EXPONENTS:
+        totals = defaultdict[str, float](float)
+        for owner, share in shares.items():
+            for relay, byte_count in relayed_bytes[owner].items():
+                totals[relay] += share * byte_count
+        times_s = {
+            name: [_MIN_TIME_S + t.evaluate_at(shares.get(name, 0.0), totals[name]) for t in costs]
+            for name, costs in times.items()
+            if name in shares or name in totals
+        }
+        max_s = max(map(max, times_s.values()))
+        share_costs, relay_costs = dict.fromkeys(times_s, 0.0), dict.fromkeys(times_s, 0.0)
+        for name, lab_times_s in times_s.items():
+            for time, time_s in zip(times[name], lab_times_s, strict=True):
+                weight = max(time_s / max_s, 1e-6) ** exponent
+                share_costs[name] += weight * max(time.per_share, _MIN_TIME_S)
+                relay_costs[name] += weight * time.per_relayed_byte
+        weights = {}
+        for name, share in shares.items():
+            cost = share_costs[name] + sum(
+                relay_costs[r] * n for r, n in relayed_bytes[name].items()
+            )
+            weights[name] = max(share, _MIN_SHARE_RATIO / 4 / len(names)) / cost ** (1 / exponent)
+        previous, shares = shares, _normalize_shares(weights, max_share)
+        if all(abs(shares[n] - s) <= _BISECTION_PRECISION * s for n, s in previous.items()):
+            break
+    weights = {name: s for name, s in shares.items() if s * len(names) > _MIN_SHARE_RATIO}
+    max_share = max(max_share, 1 / len(weights))
+    return dict.fromkeys(names, 0.0) | _normalize_shares(weights, max_share)
 
-    low = max(0.0, 1 - max_share * len(direct_names))
-    high = max(low, sum(shares[name] for name in relayed_names))
-    steps = range(_RELAYED_SHARE_STEPS + 1)
-    candidates = (divide_with(low + (high - low) * step / steps[-1]) for step in steps)
-    return min(candidates, key=model.estimate_transfer_s)
 
-
-def _fill_owners(
-    model: StepModel, names: Collection[str], total: float, max_share: float, others: ChunkShares
-) -> dict[str, float]:
-    """Divide `total` among `names`, who also relay for the owners in `others`."""
-    if total < _BISECTION_PRECISION:
-        return {}
-    relayed_bytes = model.count_relayed_bytes(others)
-    times = {name: model.list_owner_times(name, relayed_bytes[name]) for name in names}
-
-    def get_limits(time_s: float) -> dict[str, float]:
-        return {n: min(max_share, *(_get_max_share(t, time_s) for t in times[n])) for n in names}
-
-    min_total = total * (1 - _BISECTION_PRECISION)
-    limits = get_limits(_find_min_time_s(lambda s: sum(get_limits(s).values()) >= min_total))
-    scale = total / sum(limits.values())
-    return {name: scale * limit for name, limit in limits.items()}
-
-
-def _get_max_share(time: Cost, limit_s: float) -> float:
-    if time.fixed > limit_s:
-        return 0.0
-    return (limit_s - time.fixed) / time.per_share if time.per_share > 0 else math.inf
+def _normalize_shares(weights: ChunkShares, max_share: float) -> dict[str, float]:
+    """Return shares in proportion to `weights`, except that none exceeds `max_share`."""
+    scale, remaining = 1 / sum(weights.values()), sorted(weights.values())
+    while len(remaining) > 1 and scale * remaining.pop() > max_share:
+        scale = (1 - max_share * (len(weights) - len(remaining))) / sum(remaining)
+    return {name: min(max_share, scale * weight) for name, weight in weights.items()}
 
 
 def _find_min_time_s(is_enough: Callable[[float], bool]) -> float:

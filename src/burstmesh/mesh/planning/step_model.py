@@ -5,10 +5,10 @@ that owns the fraction f of the chunks
 
     sends     (1 - f) S + (n - 1) f F
     receives  (c - 1) f S + (1 - f) F
-    merges    c f S, and codes or checks F
 
 A relay also receives and sends every byte of the links that it forwards. This *exchange* overlaps
-the pools' last backward pass. See journal/planner.md.
+the pools' last backward pass. A peer's bytes and its optimizer pass share its cores, so their times
+add up. See journal/planner.md.
 """
 
 import math
@@ -26,6 +26,7 @@ CODED_SHARE = 0.88
 BACKWARD_SHARE = 2 / 3
 ROUND_TRIP_COUNT = 2
 """One for the sums and the finished chunks, and one for the vote and the plan."""
+CORES = "peer's cores"
 
 
 class LabEstimate(NamedTuple):
@@ -39,9 +40,10 @@ class LabEstimate(NamedTuple):
     """Between the peer and its pool. The peer's interface has the higher of this and `downlink`."""
     update_s: float = 0.0
     """The peer's optimizer pass, during which the weights leave."""
-    merge_s_per_byte: float = 0.0
+    owed_s: float = 0.0
+    """The passes of earlier steps that it has yet to make."""
     traffic_s_per_byte: float = 0.0
-    """The peer's time for each byte that it sends or receives, on any link."""
+    """The time of all of the peer's cores for each byte that it sends or receives, on any link."""
     round_trip_s: float = 0.0
     relay_names: Mapping[str, str] = {}
     """For each member whose link to this lab is relayed, the relay."""
@@ -64,8 +66,6 @@ class Workload(NamedTuple):
     majority: int
     window: int = 1
     """The number of steps that are open at once."""
-    error_s: float = 0.0
-    """By how much steps have exceeded their predictions. A lab may be that late at no cost."""
 
 
 class Division(NamedTuple):
@@ -74,13 +74,14 @@ class Division(NamedTuple):
 
 
 class Cost(NamedTuple):
-    """Bytes or seconds, as a function of a lab's share of the chunks."""
+    """Bytes or seconds, as a function of a lab's share of the chunks and of what it relays."""
 
     fixed: float
     per_share: float
+    per_relayed_byte: float = 1.0
 
-    def evaluate_at(self, share: float) -> float:
-        return self.fixed + share * self.per_share
+    def evaluate_at(self, share: float, relayed_bytes: float) -> float:
+        return self.fixed + share * self.per_share + relayed_bytes * self.per_relayed_byte
 
 
 def overlap_times(first_s: float, second_s: float) -> float:
@@ -112,15 +113,15 @@ class StepModel:
         self.stream_s = BACKWARD_SHARE * min(shard_s, compute_s)
         """The time between a pool's first sum and its last."""
 
-    def count_bytes(self, name: str, relayed_bytes: float) -> tuple[Cost, Cost]:
+    def count_bytes(self, name: str) -> tuple[Cost, Cost]:
         """Return what lab `name` sends to other labs, and what it receives from them."""
         gradient_bytes, sum_bytes = self.workload.gradient_bytes, self.workload.sum_bytes
         own_bytes = sum_bytes * (name in self.contributors)
         others_bytes = sum_bytes * len(self.contributors) - own_bytes
         recipient_count = self._recipient_count - self._recipient_weights[name]
         return (
-            Cost(relayed_bytes + own_bytes, recipient_count * gradient_bytes - own_bytes),
-            Cost(relayed_bytes + gradient_bytes, others_bytes - gradient_bytes),
+            Cost(own_bytes, recipient_count * gradient_bytes - own_bytes),
+            Cost(gradient_bytes, others_bytes - gradient_bytes),
         )
 
     def count_relayed_bytes(self, shares: ChunkShares) -> defaultdict[str, float]:
@@ -133,26 +134,25 @@ class StepModel:
                     byte_counts[relay] += share * (sum_bytes + self.workload.gradient_bytes)
         return byte_counts
 
-    def list_owner_times(self, name: str, relayed_bytes: float) -> list[Cost]:
-        """Return the seconds of the merges, all traffic, the uplink, downlink and interface."""
-        lab, sum_bytes = self.labs[name], self.workload.sum_bytes
-        sent, received = self.count_bytes(name, relayed_bytes)
-        pool_bytes = sum_bytes * (name in self.contributors)
+    def list_owner_times(self, name: str) -> list[Cost]:
+        """Return the seconds of the cores, the uplink, the downlink and the interface.
+
+        With two open steps, the exchange of one overlaps the optimizer pass of the other.
+        """
+        lab, workload, (sent, received) = self.labs[name], self.workload, self.count_bytes(name)
+        is_contributor = name in self.contributors
+        interface = received._replace(fixed=received.fixed + workload.sum_bytes * is_contributor)
+        total_bytes = sent.fixed + interface.fixed + workload.weight_bytes * is_contributor
+        total = Cost(total_bytes, sent.per_share + received.per_share, 2.0)
         delay_s = ROUND_TRIP_COUNT * max(0.0, lab.round_trip_s - self._round_trip_s)
-        transfers = (
-            (sent, lab.uplink),
-            (received, lab.downlink),
-            (Cost(received.fixed + pool_bytes, received.per_share), max(lab.lan, lab.downlink)),
-        )
-        merge_s = len(self.contributors) * sum_bytes * lab.merge_s_per_byte
-        check_s = self.workload.gradient_bytes * lab.merge_s_per_byte
-        traffic = Cost(
-            delay_s + (pool_bytes + sent.fixed + received.fixed) * lab.traffic_s_per_byte,
-            (sent.per_share + received.per_share) * lab.traffic_s_per_byte,
-        )
-        return [Cost(delay_s + check_s, merge_s), traffic] + [
-            Cost(delay_s + size.fixed / rate, size.per_share / rate + UNHIDDEN_SHARE * merge_s)
-            for size, rate in transfers
+        return [
+            Cost(delay_s + pass_s + size.fixed * cost, size.per_share * cost, size[2] * cost)
+            for size, cost, pass_s in (
+                (total, lab.traffic_s_per_byte, lab.update_s * (workload.window > 1)),
+                (sent, 1 / lab.uplink, 0.0),
+                (received, 1 / lab.downlink, 0.0),
+                (interface, 1 / max(lab.lan, lab.downlink), 0.0),
+            )
         ]
 
     def estimate_owner_times_s(self, shares: ChunkShares) -> dict[str, float]:
@@ -160,8 +160,8 @@ class StepModel:
         relayed = self.count_relayed_bytes(shares)
         return {
             name: max(
-                time.evaluate_at(shares.get(name, 0.0))
-                for time in self.list_owner_times(name, relayed[name])
+                time.evaluate_at(shares.get(name, 0.0), relayed[name])
+                for time in self.list_owner_times(name)
             )
             for name in self.labs
             if shares.get(name) or relayed[name]
@@ -174,56 +174,75 @@ class StepModel:
     def list_link_times_s(self, name: str) -> tuple[float, float]:
         """Return the upload and the download that any contributor needs, whatever its share."""
         lab, workload = self.labs[name], self.workload
-        return workload.sum_bytes / lab.uplink, workload.gradient_bytes / lab.downlink
+        return (
+            workload.sum_bytes * max(1 / lab.uplink, 2 * lab.traffic_s_per_byte),
+            workload.gradient_bytes * max(1 / lab.downlink, lab.traffic_s_per_byte),
+        )
 
-    def list_exchange_times_s(self, transfer_s: float) -> list[float]:
-        """Return the possible times from the first sum to the complete gradient, shortest first.
-
-        Either a contributor with a slow link starts its upload early, or the exchange awaits it.
-        """
-        shortest_s = overlap_times(self.stream_s, transfer_s)
-        link_times_s = (max(self.list_link_times_s(name)) for name in self.contributors)
-        return sorted({shortest_s, *(time_s for time_s in link_times_s if time_s > shortest_s)})
-
-    def estimate_cycle(self, name: str, transfer_s: float, exchange_s: float) -> "Cycle":
+    def list_min_times_s(self, name: str) -> dict[str, float]:
+        """Return the time of each resource of a contributor that owns no chunks."""
         lab, workload = self.labs[name], self.workload
-        link_times_s = self.list_link_times_s(name)
+        byte_count = workload.weight_bytes + 2 * workload.sum_bytes + workload.gradient_bytes
+        return {
+            CORES: lab.update_s + byte_count * lab.traffic_s_per_byte,
+            "uplink": workload.sum_bytes / lab.uplink,
+            "downlink": workload.gradient_bytes / lab.downlink,
+            "LAN": max(workload.weight_bytes, workload.sum_bytes) / lab.lan,
+        }
+
+    def estimate_min_step_s(self, name: str) -> float:
+        return max(self.list_min_times_s(name).values())
+
+    def estimate_cycle(self, name: str, transfer_s: float) -> "Cycle":
+        """A contributor with a slow link starts its upload early, and gets the gradient late."""
+        lab, workload = self.labs[name], self.workload
+        exchange_s = overlap_times(self.stream_s, transfer_s)
         forward_s = self.stream_s * (1 / BACKWARD_SHARE - 1)
         weights_s = max(lab.update_s, workload.weight_bytes / lab.lan)
         delay_s = (
-            (overlap_times(forward_s, weights_s) - forward_s)
+            lab.owed_s
+            + (overlap_times(forward_s, weights_s) - forward_s)
             + exchange_s
-            + sum(max(0.0, time_s - exchange_s) for time_s in link_times_s)
+            + sum(max(0.0, time_s - exchange_s) for time_s in self.list_link_times_s(name))
             + ROUND_TRIP_COUNT * max(lab.round_trip_s, self._round_trip_s)
         )
-        pool_link_s = max(weights_s, workload.sum_bytes / lab.lan)
-        min_s = max(transfer_s, pool_link_s, self._update_s, *link_times_s)
+        min_s = max(transfer_s, self._update_s, self.estimate_min_step_s(name))
         hidden_s = lab.throughput.latency_s * (min(workload.window, lab.max_open_steps) > 1)
-        return Cycle(lab.throughput, self.stream_s, delay_s, min_s, workload.window, hidden_s)
+        times_s = (delay_s, min_s, hidden_s, self.list_min_times_s(name)[CORES])
+        return Cycle(lab.throughput, workload.window, self.stream_s, *times_s)
 
 
 class Cycle(NamedTuple):
-    """The shortest step that one contributor can sustain."""
+    """The shortest step that one contributor can sustain.
+
+    With two open steps of T seconds, the other one occupies the peer's cores for `cpu_s` / T of
+    the time. That adds this share of `cpu_s` to the cycle.
+    """
 
     throughput: Throughput
+    window: int
     stream_s: float
     delay_s: float
     """The time from the pool's first sum until it has the resulting weights."""
     min_s: float
     """The time of the busiest link or CPU, which no window hides."""
-    window: int
     hidden_s: float
     """The part of the pool's time in which it also computes the previous step."""
+    cpu_s: float
 
     def estimate_step_s(self, shard_count: int) -> float:
         end_s = self.throughput.estimate_end_s(shard_count)
         first_sum_s = end_s - min(self.stream_s, BACKWARD_SHARE * end_s)
-        return max(self.min_s, end_s - self.hidden_s, (first_sum_s + self.delay_s) / self.window)
+        half_s = (first_sum_s + self.delay_s) / self.window / 2
+        cycle_s = half_s + math.sqrt(half_s**2 + (1 - 1 / self.window) * self.cpu_s**2)
+        return max(self.min_s, end_s - self.hidden_s, cycle_s)
 
     def count_shards(self, step_s: float) -> int:
         """Return the most shards with which `estimate_step_s` is at most `step_s`."""
         latency_s, shards_per_s, min_end_s = self.throughput
-        first_sum_s = self.window * step_s - self.delay_s
+        first_sum_s = (
+            self.window * step_s - self.delay_s - (self.window - 1) * self.cpu_s**2 / step_s
+        )
         end_s = min(first_sum_s + self.stream_s, first_sum_s / (1 - BACKWARD_SHARE))
         end_s = min(end_s, step_s + self.hidden_s)
         if step_s < self.min_s or end_s < max(min_end_s, latency_s):
@@ -234,10 +253,5 @@ class Cycle(NamedTuple):
 def estimate_step_s(labs: Labs, workload: Workload, division: Division) -> float:
     model = StepModel(labs, workload, division.shard_counts)
     transfer_s = model.estimate_transfer_s(division.chunk_shares)
-    return min(
-        max(
-            model.estimate_cycle(name, transfer_s, exchange_s).estimate_step_s(shard_count)
-            for name, shard_count in division.shard_counts.items()
-        )
-        for exchange_s in model.list_exchange_times_s(transfer_s)
-    )
+    counts = division.shard_counts
+    return max(model.estimate_cycle(n, transfer_s).estimate_step_s(counts[n]) for n in counts)

@@ -1,0 +1,64 @@
+# Plans that count the peer's CPU
+
+This replaces the model's error, the merge timer, the peak of all traffic and the sustained link rate of planner.md, and the multiplied overrun of lab-rates.md.
+
+## Problem
+
+On sixteen uneven labs a step took 41.2 s for 12.8 s of compute. The median pool had its sum at 29 s, and the last at 79. One peer of 4 cores, a third of them
+stolen, needed 20 to 33 s for its optimizer pass. The planner took the maximum of the pass and the transfers, although they share cores, and it allowed every
+lab the time by which steps were late. So the delay that slow peers caused readmitted that peer. Nothing moved within a step unless a peer was gone.
+
+## Measuring a peer
+
+| Option | Result |
+|---|---|
+| Stolen time from /proc/stat, as first designed | Not built. It misses quotas and other processes, and that peer's CPU *time* for a pass was also 1.5 times the others' |
+| **CPU time over wall time in the pass** | 6.1 cores on the 8-core peers of the recording, 3.2 on the 4-core ones and 2.4 on the slow one. It needs one clock, and an idle peer has it too |
+| That as a decaying mean, or a median of three | In a simulated mesh with steps of 0.6 s, single stalled jobs moved chunks or shards every few steps |
+| **The best of three, and passes within 0.6 s count as equal** | No change in 40 steps of that mesh |
+
+## Each change in `replay`
+
+Seed 1, steps 5 to 12, one run each. [Its fit](replay.md) changed in between, so compare only within a column. Differences under 5 s may be noise.
+
+| Planner | Earlier fits | Chosen fit | Idle labs |
+|---|---|---|---|
+| c352daf4 | 41.0, 36.3, 34.6 | 41.7 | 0.4 to 1.6 |
+| The pass and the bytes add up, no error, slow owners lose their chunks | 35.8 | | 2.5 |
+| The other open step lengthens the cycle | 34.6 | | 2.0 |
+| An overrun is a latency | 30.5 | | 2.5 |
+| A contributor needs 0.4 of its share | | 27.7 | 5.9 |
+| Repeats avoid slow peers; slow labs lose begun shards; labs leave one at a time | | 29.6 | 5.9 |
+
+- **My wrong guess was that the CPU term alone would do.** It removed the one slow peer, and other 4-core peers then came last, often with one shard. An overrun was a
+  ratio, so a smaller share raised it: estimates of 15 s became 137 and 289 s. The lab kept one shard, and with it the whole upload and the power to delay the step.
+- The design expected two idle labs. Six are idle, because the replay's 4-core peers move 10 to 20 MB/s during a pass. They return by themselves once their CPU time falls.
+- A repeat went to a 4-core peer, and ended at 138 s. Repairs had only known pools.
+
+## Within a step
+
+The first version moved an owner's chunks whenever it needed twice the median owner's time. When all six links of a test slowed together, their estimates fell a second
+apart, and five owners lost their chunks to the sixth: 43 s a step instead of 26. So nothing moves while data waits on most links. For the same reason an undelivered sum is
+not repeated then: behind four full relays, such repeats made step 1 take 309 s instead of 222.
+
+## Relays
+
+Sixteen labs with one host each at 200 Mbit/s, twelve without an address, in `replay` with fast peers and the first steps' wide sums. One run each, of steps 3 and 4.
+
+```sh
+make bench SCENARIO=replay ARGS="--host-divisor 25 --mbit 200 --addresses 4 --direct-share 0.7 --wide-start --warmup-steps 2 --steps 2 \
+    --pass-cpu-s 10 --cpu-s-per-gb 3 --pass-path-ratio 1 --path-stolen-exponent 0"
+```
+
+| Direct pairs among the twelve | c352daf4: step 1, later steps | Now | The model's exchange, before and now |
+|---|---|---|---|
+| 0% | 221, 86.5 s | 222, 70.4 s | 73.5, 73.9 s |
+| 70% | 148, 56.9 s | 120, 52.7 s | 48.5, 40.8 s |
+| 100% | 91, 31.6 s | 93, 31.6 s | 28.9, 28.9 s |
+
+- The old solver never gave relays less than their direct share. The new one minimizes a norm of all resources' times, in at most 100 iterations and 16 ms, and is within
+  1.2% of 3,000 more. With a fixed exponent of 32 it left 18% of the chunks behind relays. It is plain Python, since each NumPy product would wait for the GIL.
+- On real machines the leader dropped three busy relays as lost links. Now no link stalls while the mesh receives chunks. The replay's fair flows never showed that drop
+  for relays, only for the slow peer, so real machines must confirm the fix.
+- A lab with four direct links measured its share of those relays: 4.7 of 25 MB/s on real machines, which cost it its shards. Testing whether the other end was full
+  failed, since a relay that sends its first weights has no estimate yet. Shares are also uneven, at 0.55 to 0.7 of the mean. So the rule now counts partners.
