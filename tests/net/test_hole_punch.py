@@ -10,7 +10,7 @@ import uvloop
 
 from benchmarks.harness import nat
 from burstmesh.config.members import Member, format_address
-from burstmesh.net import hole_punch
+from burstmesh.net import hole_punch, relay_client
 from burstmesh.net.handshake import Endpoint
 from burstmesh.net.hole_punch import HolePuncher
 from burstmesh.peer.mesh_protocol import LINK_TIMEOUT_S
@@ -93,6 +93,24 @@ async def test_broken_link_falls_back_at_once_and_is_punched_again_with_backoff(
     await wait_until(lambda: a.client.get_punch_backoff("b").retry_time > time.monotonic())
     relayed.send(Note(1))
     await wait_until(lambda: b.messages)
+
+
+@run_on_loop
+async def test_attempts_whose_circuits_the_relay_refuses_cause_no_backoff(monkeypatch):
+    """A relay refuses a lab whose NAT has restarted, until that lab has registered again."""
+    monkeypatch.setattr(hole_punch, "REDIAL_DELAY_S", 0)
+    monkeypatch.setattr(relay_client, "MIN_BACKOFF_S", relay_client.MAX_BACKOFF_S)
+    relay, a, b = create_punching_nodes()
+    await a.dial_member("b")
+    await wait_until(lambda: a.is_punched("b") and b.is_punched("a"))
+    refused_names, accept_request = [], relay.transport.on_circuit_request
+    relay.transport.on_circuit_request = lambda name, *_: refused_names.append(name) or "refused"
+    a.links["b"].close()
+    backoff = a.client.get_punch_backoff("b")
+    await wait_until(lambda: len(refused_names) > 10 or backoff.retry_time > time.monotonic())
+    assert len(refused_names) > 10
+    relay.transport.on_circuit_request = accept_request
+    await wait_until(lambda: a.is_punched("b") and b.is_punched("a"))
 
 
 @run_on_loop

@@ -42,6 +42,7 @@ POLL_INTERVAL_S = 0.1
 CONNECT_POLL_COUNT = 40
 """The kernel repeats a SYN after 1 s and 3 s. Polls are counted, so that a pause does not count."""
 ATTEMPT_TIMEOUT_S = 60.0
+REDIAL_DELAY_S = 1.0
 MAX_CONCURRENT_ATTEMPTS = 16
 DISABLED_REASON = "hole punching is off"
 
@@ -82,6 +83,8 @@ class HolePuncher:
         self._process_ids: dict[str, bytes] = {}
         self._failure_counts: Counter[str] = Counter()
         """The index of the next attempt with each member, so a setting that has worked stays."""
+        self._failed_dial_counts: Counter[str] = Counter()
+        """Of links for offers. Those send no SYN, so they select another relay without backoff."""
         self._attempts: dict[tuple[str, bool], asyncio.Task[None]] = {}
         """The latest one with each member, by whether this end is the caller."""
         self._timer = asyncio.get_running_loop().call_soon(self._start_attempts)
@@ -133,8 +136,8 @@ class HolePuncher:
     async def _make_offer(self, current: SocketLink, stream_count: int) -> None:
         """Replace the link `current`, or add to it if it is punched already."""
         index = self._failure_counts[name := current.remote.name]
-        relay_names = self._relays.list_relays(name)
-        relay_name = relay_names[index % len(relay_names)] if relay_names else None
+        relay_names, turn = self._relays.list_relays(name), index + self._failed_dial_counts[name]
+        relay_name = relay_names[turn % len(relay_names)] if relay_names else None
         link = self._relays.open_link(name, PUNCH_PROTOCOL, self, 0, relay_name)
         self._inboxes[link] = asyncio.Queue()
         async with self._run_attempt(link) as cleanups:
@@ -159,9 +162,14 @@ class HolePuncher:
             if not direct.process_id:
                 raise ConnectionError(direct.close_reason)
             return
+        backoff = self._relays.get_punch_backoff(name)
+        if not link.process_id:  # As after a NAT's restart, until its lab has registered again.
+            self._failed_dial_counts[name] += 1
+            backoff.retry_time = time.monotonic() + REDIAL_DELAY_S
+            return
         self._failure_counts[name] += 1
         if (index + 1) % len(LOW_TTLS) == 0 or DISABLED_REASON in self.errors[name]:
-            self._relays.get_punch_backoff(name).record_failure(time.monotonic(), 0.0)
+            backoff.record_failure(time.monotonic(), 0.0)
 
     async def _answer_offer(self, link: SocketLink) -> None:
         async with self._run_attempt(link) as cleanups:
