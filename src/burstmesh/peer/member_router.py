@@ -40,8 +40,8 @@ class MemberRouter:
         self._second_dials: dict[str, Link] = {}
         self._received_bytes: Counter[str] = Counter()
         self._silent_ticks: dict[str, int] = {}
-        self._progress: dict[Link, tuple[int, int]] = {}
-        """The bytes that TCP has moved on each link, and the ticks since they last changed."""
+        self._progress: dict[Link, tuple[int, int, int]] = {}
+        """The bytes that TCP has moved on each link, the ticks since they changed, and its age."""
         self._relays.is_relay_needed = self._is_relay_needed
 
     def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
@@ -130,12 +130,16 @@ class MemberRouter:
         previous, self._progress = self._progress, {}
         for link, item in statistics.items():
             byte_count = item.acknowledged_bytes + (item.arrived_bytes or item.received_bytes)
-            previous_count, tick_count = previous.get(link, (0, 0))
-            self._progress[link] = byte_count, (tick_count + 1) * (byte_count == previous_count)
+            previous_count, tick_count, age = previous.get(link, (0, 0, 0))
+            tick_count = (tick_count + 1) * (byte_count == previous_count)
+            self._progress[link] = byte_count, tick_count, age + 1
         max_tick_count = self._node.neighbors.timeout_s / self._node.ticker.interval_s
-        broken = [link for link, (_, count) in self._progress.items() if count > max_tick_count]
+        broken = [link for link, (_, count, _) in self._progress.items() if count > max_tick_count]
         closing = [link for link in broken if statistics[link].is_punched]
-        if len(broken) == len(statistics) > 0 and not (
+        # A link that has opened during the silence has a new mapping, and so disproves no restart.
+        silent_ticks = max((self._progress[link][1] for link in broken), default=0)
+        older_count = sum(age >= silent_ticks for _, _, age in self._progress.values())
+        if len(broken) == older_count > 0 and not (
             closing or self._node.membership.own_member.address
         ):
             self._relays.close_registrations()  # Its own NAT has probably restarted.
