@@ -46,6 +46,21 @@ Single runs of `benchmarks.cliffs` on 4 shared cores, where equal controls took 
 An attempt first began when its relayed link had opened, eight at a time. It now begins with that dial, 16 at a time. With 16 nodes in one process, 100 ms
 apart, all 66 pairs were direct after 10.3, 9.8 and 9.7 s instead of 11.6, 10.9 and 11.6 s. The relayed links opened about 1 s later for it.
 
+## An independent check
+
+A model that had not written the code ran four labs and two relays as processes behind real NATs, with IPv4 and with IPv6, on an overloaded machine.
+It restarted NATs, killed and paused relays and peers during attempts, paused peers for 5 and 28 s, and had a router corrupt one packet in 30.
+Both runs equalled the reference, without a traceback. In a third, routers counted SYNs: a lab with `hole_punching = false` sent them only to the relays,
+a proxied lab only to its proxy, and a removed member to no other lab. On loopback, 114 failed attempts and over 120 faults on links with growing streams
+leaked no descriptors or objects.
+
+| Fault found | Cause | Now |
+|---|---|---|
+| After one restart of a NAT, its lab's links stayed relayed for 30 s | The relays refuse that lab until it has registered again. Five refusals, 0.1 s apart, counted as a round of attempts | A dial that fails before any offer is repeated after 1 s, and does not count |
+| After all NATs had restarted, three steps took 21 s | One link that had been dialled again disproved "all links are silent", so the dead ones stayed until their timeout | Only links from before the silence count. Three steps took 4.8 and 5.9 s, and all pairs were direct after 5.8 and 7.6 s |
+
+Still slow: if a NAT forgets only one stream of a link, that link waits for its timeout of 20 s, as any direct link does. This follows from the code, and was not measured.
+
 ## On separate machines
 
 The question that one machine cannot answer: with the recipe's 341M model, sixteen peers and 200 Mbit/s, do all 66 pairs of the twelve labs without an address

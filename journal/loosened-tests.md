@@ -323,3 +323,13 @@ A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) 
 |---|---|---|
 | `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` | It expected the implicit approval that was the bug. It now expects none, and runs a fork that commits after that lab's `amend` | Otherwise stricter |
 | `fork_mesh` in peer/test_random_access.py | It runs `amend` for the labs without an approval | That could hide a missing approval, so it now asserts that only lagging labs lack one |
+
+## Tests that hole punching changed
+
+A model that had not written these changes compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| peer/test_relays.py, and three tests of peer/test_joining.py | They set `hole_punching = false` | As strict: no assertion changed, and on loopback their links would not stay relayed. test_hole_punching.py kills a relay with the default setting |
+| `test_stopped_labs_check_their_links_together` | It expects a punched link instead of a relayed one | Looser: no test had a stopped lab's `doctor` report a relayed link. It now has both cases, and passes |
+| `test_relays_and_slow_peers_lengthen_the_step` | It adds `--relayed=6`, since `plan` now assumes punched links | As strict: the same six labs are relayed, with the same factor. It also requires that punched links cost nothing |

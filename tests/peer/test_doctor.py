@@ -42,9 +42,20 @@ def test_faults_of_the_machine_are_all_reported(deployment, tmp_path):
     assert "moved/train-1.bin" in list_errors(directory)["corpus"]
 
 
-def test_stopped_labs_check_their_links_together(deployment, monkeypatch):
+@pytest.mark.parametrize(
+    ("hole_punching", "expected_route"),
+    [
+        ("true", "direct, by hole punching"),
+        ("false", "through relay r (hole punching is off, since a sets hole_punching = false)"),
+    ],
+)
+def test_stopped_labs_check_their_links_together(
+    deployment, monkeypatch, hole_punching, expected_route
+):
     monkeypatch.setattr("burstmesh.doctor.links.PROBE_TIMEOUT_S", 120)
     deployment.run_init(f"--peer=r={reserve_address()}", "--peer=a", "--peer=b")
+    path = deployment.directory / "a/peer.toml"
+    path.write_text(f"hole_punching = {hole_punching}\n{path.read_text()}")
     for name in "rb":
         command = [*CLI_COMMAND, "doctor", deployment.directory / name, "--wait-s", "600"]
         process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
@@ -52,10 +63,7 @@ def test_stopped_labs_check_their_links_together(deployment, monkeypatch):
         deployment.cleanups.callback(process.terminate)
         assert any("disk:" in line for line in process.stdout)
     findings = [f for f in check_peer(deployment.directory / "a", 1, None) if "link" in f.subject]
-    assert findings == [
-        ("ok", "link to r", "direct"),
-        ("ok", "link to b", "direct, by hole punching"),
-    ]
+    assert findings == [("ok", "link to r", "direct"), ("ok", "link to b", expected_route)]
 
 
 def test_links_of_a_running_mesh(deployment):
