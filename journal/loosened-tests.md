@@ -338,3 +338,13 @@ A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) 
 | Three cases that refused CSV or an array | Each refuses another input with the same check | As strict |
 
 With the refusal of shuffled copies, three tests of test_repeated_text.py and one of a SOCKS proxy changed their expectations: two warnings became errors, `--allow-duplicates` prints no warning, and `all_proxy` may name SOCKS.
+
+## Tests that hole punching changed
+
+A model that had not written these changes compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| peer/test_relays.py, and three tests of peer/test_joining.py | They set `hole_punching = false` | As strict: no assertion changed, and on loopback their links would not stay relayed. test_hole_punching.py kills a relay with the default setting |
+| `test_stopped_labs_check_their_links_together` | It expects a punched link instead of a relayed one | Looser: no test had a stopped lab's `doctor` report a relayed link. It now has both cases, and passes |
+| `test_relays_and_slow_peers_lengthen_the_step` | It adds `--relayed=6`, since `plan` now assumes punched links | As strict: the same six labs are relayed, with the same factor. It also requires that punched links cost nothing |
