@@ -79,6 +79,8 @@ def test_rescue_advice_names_one_step_in_every_lab(tmp_path):
     for peer in peers:
         peer.start()
     assert [peer.process.wait(300) for peer in peers] == [2, 2]
+    for peer in peers:
+        peer.wait_for_exit()  # Another thread copies the output.
     commands = [re.findall(r"--step (\d+) \S+ \S+(.*)", peer.read_output()) for peer in peers]
     ((step, _),) = commands[0]
     assert commands == [[(step, "")], [(step, " --fetch")]]
