@@ -239,7 +239,7 @@ def test_a_sample_in_another_lab_never_delays_a_step(monkeypatch, repetition_s, 
             mesh.world.run_until(lambda: False, 2.0)
             step_id = peer.node.contribution.step_id
             if is_sampling:
-                assert peer.node.repetitions.request_repetition(step_id, ShardSet(1))
+                assert peer.node.repetitions.request_repetition(step_id, ShardSet(1), False, False)
             mesh.run_steps(1)
         return mesh, peer
 

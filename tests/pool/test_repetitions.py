@@ -71,7 +71,7 @@ def create_lab_with_one_host(audit_fraction, answers):
     results = {"right": terms, "wrong": (*terms[:-1], RepeatedTerm(1, 1.0))}
     simulated = PilotPool(1, [2], audit_fraction=audit_fraction)
 
-    def request_repetition(step_id, shards):
+    def request_repetition(step_id, shards, is_required, has_mismatch):
         if result := results.get(answers.pop(0)):
             simulated.process.call_later(
                 SHARD_S, lambda: simulated.pool.handle_remote_repetition(step_id, shards, result)

@@ -1,9 +1,15 @@
 """Real pools with a host whose results are far too large. The checker sees every committed term."""
 
+import dataclasses
+from collections import Counter
+
 import pytest
 
+from burstmesh.mesh import outliers
+from burstmesh.mesh.gross_errors import OTHER_LAB_TIMEOUT_S
 from burstmesh.mesh.outliers import OutlierDetector
 from burstmesh.testbed.simulator.runtime import ViolationError
+from tests.support.faulty_hosts import flip_low_bit
 from tests.support.faulty_lab import FaultyLab
 
 MESHES = pytest.mark.parametrize(("member_count", "is_leader"), [(1, True), (3, True), (3, False)])
@@ -27,6 +33,10 @@ def start_fault(
 
     lab.compute.corrupt_values = enlarge_values
     return lab
+
+
+def add_pool_counters(lab):
+    return sum((peer.pool.context.counters for peer in (lab.peer, *lab.others)), Counter())
 
 
 def wait_for_wrong_chunk(lab):
@@ -117,8 +127,63 @@ def test_simulator_finds_a_leader_without_the_gate(monkeypatch):
 def test_other_labs_compute_the_samples_of_a_lab_with_one_host(audit_fraction, gradient_delay):
     options = {"host_count": 1, "audit_fraction": audit_fraction, "gradient_delay": gradient_delay}
     lab = FaultyLab(3, is_leader=False, is_healthy=True, workers_per_host=2, **options)
-    counters = lab.world.counters
-    previous = counters.copy()
+    previous = add_pool_counters(lab)
     assert not lab.finish_run()
+    counters = add_pool_counters(lab)
     assert counters["audit_match"] > previous["audit_match"]
     assert counters["audit_on_same_host"] == previous["audit_on_same_host"]
+
+
+@pytest.mark.parametrize(("gradient_delay", "version_count"), [(0, 0), (1, 0), (1, 1), (1, 2)])
+def test_labs_with_one_worker_audit_each_other_at_audit_fraction_1(gradient_delay, version_count):
+    options = {"host_count": 1, "audit_fraction": 1, "gradient_delay": gradient_delay}
+    lab = FaultyLab(2, is_leader=False, is_healthy=True, version_count=version_count, **options)
+    previous = add_pool_counters(lab)
+    assert not lab.finish_run()
+    counters = add_pool_counters(lab)
+    assert counters["audit_match"] >= previous["audit_match"] + 8
+    assert counters["audit_on_same_host"] == previous["audit_on_same_host"]
+
+
+@pytest.mark.parametrize("member_count", [2, 3])
+def test_a_wrong_duplicate_is_refuted_by_a_third_lab_or_quarantines_both_hosts(member_count):
+    """Otherwise the faulty host would be the only one left, and would confirm itself."""
+    lab = FaultyLab(member_count, is_leader=False, is_healthy=True, host_count=1, audit_fraction=1)
+
+    def corrupt_duplicate(values):
+        step = lab.peer.pool.step
+        if step.requests.pending and any(a.task.is_audit for a in step.scheduler.running.values()):
+            flip_low_bit(values)
+
+    lab.compute.corrupt_values = corrupt_duplicate
+    lab.wait_until(lambda: lab.world.counters["audit_mismatch"])
+    if member_count == 3:
+        lab.finish_run()
+        assert not lab.world.counters["quarantine"]
+    else:
+        lab.wait_until(lambda: lab.world.counters["quarantine"] == 2)
+        assert all(peer.pool.get_status().quarantined_hosts for peer in (lab.peer, *lab.others))
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+@pytest.mark.parametrize(("host_count", "pause_s"), [(1, 10), (2, 2 * OTHER_LAB_TIMEOUT_S)])
+def test_a_labs_only_host_does_not_confirm_its_gross_error_while_another_lab_pauses(
+    is_leader, host_count, pause_s
+):
+    """A lab with a second host waits for no other."""
+    lab = start_fault(2, is_leader, host_count=host_count)
+    launcher = lab.others[0].launcher
+    launcher.profile = dataclasses.replace(launcher.profile, launch_s=pause_s)
+    for worker in launcher.workers.values():
+        worker.process.pause()
+        lab.world.call_later(pause_s, worker.process.resume)
+    assert lab.world.run_until(lambda: lab.world.counters["repetition_mismatch"], 20)
+    assert len(lab.simulation.checker.records) == lab.step - 1
+
+
+def test_a_labs_only_host_confirms_a_real_outlier_if_the_other_lab_never_replies(monkeypatch):
+    lab = FaultyLab(2, is_leader=True, is_healthy=True, host_count=1)
+    monkeypatch.setattr(outliers, "OUTLIER_FACTOR", 0.0)
+    monkeypatch.setattr(lab.others[0].pool, "repeat_shards", lambda *_: None)
+    lab.wait_until(lambda: lab.peer.committed_step >= lab.step)
+    assert lab.world.counters["repetition"] > 2 and not lab.world.counters["retraction"]

@@ -30,6 +30,7 @@ class FaultyLab:
         host_count=HOST_COUNT,
         audit_fraction=0,
         workers_per_host=1,
+        version_count=0,
     ):
         scenario = create_scenario(0, member_count)
         run = replace(
@@ -54,6 +55,8 @@ class FaultyLab:
                     launch_s=0.05,
                     bytes_per_s=1e6,
                     workers_per_machine=workers_per_host,
+                    has_host_aggregators=bool(version_count),
+                    version_counts=(version_count,),
                 ),
                 latency_s=0.002,
                 bytes_per_s=1e6,
@@ -68,7 +71,8 @@ class FaultyLab:
         self.peer = next(peer for peer in peers if (peer is self.leader) == is_leader)
         self.others = [peer for peer in peers if peer is not self.peer]
         self.step = self.peer.node.contribution.working_step
-        self.worker = next(iter(self.peer.pool.step.scheduler.running))
+        steps = reversed(list(self.peer.pool.steps))
+        self.worker = next(worker for step in steps for worker in step.scheduler.running)
         self.compute = self.peer.launcher.workers[self.worker.name].compute
         self.compute.wrong_stage_index = None if is_healthy else 0
 

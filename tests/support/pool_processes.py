@@ -166,7 +166,7 @@ class ProcessPool:
     def handle_pool_quarantine(self, host_names, delivered_steps):
         """A step counts as committed once its sums are delivered."""
 
-    def request_repetition(self, step_id, shards):
+    def request_repetition(self, step_id, shards, is_required, has_mismatch):
         return False
 
     def handle_pool_canary(self, step, answer, variant):

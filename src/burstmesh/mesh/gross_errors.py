@@ -21,12 +21,14 @@ from burstmesh.mesh.messages import (
     RepetitionRequest,
 )
 from burstmesh.mesh.outliers import OutlierDetector, TaskKey
+from burstmesh.mesh.repetitions import REQUEST_INTERVAL_S
 from burstmesh.mesh.step import OpenSteps
 from burstmesh.training.norm_summary import RepeatedTerm, TermNorm
 
-REQUEST_INTERVAL_S = 0.5
 MIN_GATE_TIMEOUT_S = 60.0
 """If no lab has replied for this long, or for four requests' timeouts, the epoch is incremented."""
+OTHER_LAB_TIMEOUT_S = 30.0
+"""A lab's only machine confirms its own task once other labs have not replied for this long."""
 NORM_TOLERANCE = 2.0
 """Two norms of the same shards count as equal within this factor."""
 
@@ -65,6 +67,8 @@ class GrossErrorGate:
         self._started_at = self._requested_at = 0.0
         self._mismatch_epoch: int | None = None
         """The first epoch of the next step that has had a mismatch."""
+        self._computing_names: set[str] = set()
+        """The labs that have had workers at the latest commit, or during a check since."""
 
     def handle_commit(self) -> None:
         all_reduce, head = self._all_reduce, self._replica.head
@@ -73,6 +77,7 @@ class GrossErrorGate:
             if record and set(record.gradient_hashes) == set(all_reduce.digests.values()):
                 self._detector.add_committed_step(all_reduce.summaries)
         self._all_reduce, self._checks, self._mismatch_epoch = None, None, None
+        self._computing_names = {name for name, count in self._count_workers().items() if count}
 
     def check_gradient(self, can_propose: bool) -> None:
         """Advance the check of the next step's gradient. Calls are idempotent."""
@@ -96,6 +101,10 @@ class GrossErrorGate:
         if len(reply.result) not in (0, len(all_reduce.digests)):
             raise ProtocolError(f"a repetition has {len(reply.result)} gradient chunks")
         tasks = [t for t, c in checks.items() if t.shards == key.shards and sender in c.asked_names]
+        is_early = self._runtime.get_time() - self._started_at < OTHER_LAB_TIMEOUT_S
+        if reply.has_one_machine and is_early and self._computing_names - {sender}:
+            # The repeated request brings this reply again.
+            tasks = [task for task in tasks if task.lab_name != sender]
         for task in tasks:
             self._compare_terms(sender, task, checks.pop(task).terms, reply)
             self._runtime.call_later(0, self._decide_step)
@@ -107,14 +116,18 @@ class GrossErrorGate:
             return f"{names} to repeat shards {start} to {stop - 1}, which have a large norm"
         return None
 
+    def _count_workers(self) -> dict[str, int]:
+        return {self._neighbors.name: self._get_own_worker_count()} | {
+            name: heartbeat.pool.capacity.worker_count
+            for name, heartbeat in self._neighbors.reachable.items()
+        }
+
     def _request_repetitions(self, all_reduce: AllReduce, checks: dict[TaskKey, _Check]) -> None:
         """Ask a further lab whenever the latest has no workers, or takes longer than the step."""
         now, own_name = self._runtime.get_time(), self._neighbors.name
         timeout_s = max(self._neighbors.timeout_s, self._started_at - all_reduce.created_at)
-        worker_counts = {own_name: self._get_own_worker_count()} | {
-            name: heartbeat.pool.capacity.worker_count
-            for name, heartbeat in self._neighbors.reachable.items()
-        }
+        worker_counts = self._count_workers()
+        self._computing_names.update(name for name, count in worker_counts.items() if count)
         is_due = now - self._requested_at >= REQUEST_INTERVAL_S
         loads = Counter(name for check in checks.values() for name in check.asked_names)
         for task, check in checks.items():
@@ -122,11 +135,12 @@ class GrossErrorGate:
                 check.asked_names[-1]
             )
             # The leader's pool still has the step's weights, and the others' may have moved on.
-            # The task's own lab counts even without workers, since it may launch them on demand.
+            # A lab that has just had workers counts too, since it may launch them on demand.
+            names = {task.lab_name, *self._computing_names}.difference(check.asked_names)
             ranks = [
-                (name == task.lab_name, loads[name], name != own_name, -count, name)
+                (name == task.lab_name, not count, loads[name], name != own_name, -count, name)
                 for name, count in worker_counts.items()
-                if is_late and (count or name == task.lab_name) and name not in check.asked_names
+                if is_late and name in names
             ]
             if ranks:
                 check.asked_names.append(name := min(ranks)[-1])

@@ -106,12 +106,14 @@ class RepetitionRequest(Message, frozen=True):
 
     key: RepetitionKey
     is_required: bool
-    """The step waits for it, and its sender repeats the request. Otherwise it is a sample."""
+    """The gate or the sender's sums wait for it. Otherwise it is a sample."""
 
 
 class RepetitionReply(Message, frozen=True):
     key: RepetitionKey
     result: RepetitionResult
+    has_one_machine: bool
+    """The sender's pool has no other machine to repeat its own tasks on."""
 
 
 class RepetitionMismatch(Message, frozen=True):

@@ -198,7 +198,7 @@ class MeshNode:
             case RepetitionRequest():
                 self.repetitions.handle_request(sender, message)
             case RepetitionReply():
-                self.repetitions.handle_reply(message)
+                self.repetitions.handle_reply(sender, message)
                 self.driver.gate.handle_reply(sender, message)
             case RepetitionMismatch():
                 self.pool_checks.handle_mismatch(message)

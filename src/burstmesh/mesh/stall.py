@@ -111,7 +111,7 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
     step_id = node.replica.next_step_id
     plan, all_reduce = node.steps.get_plans().get(step_id.step), node.steps.get_all_reduce(step_id)
     if node.steps.get_step(step_id.step).has_required_repetition:
-        return f"this peer's pool to repeat a task with a large norm: {pool_wait}"
+        return f"this peer's pool to repeat a task: {pool_wait}"
     if repetition_wait := node.driver.gate.describe_wait():
         return repetition_wait
     if all_reduce.is_complete:

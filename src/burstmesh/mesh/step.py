@@ -41,7 +41,7 @@ class Repetition:
 
     requesters: set[str] = field(default_factory=set)
     expires_at: float | None = None
-    """Set while a leader requires the result. Each of its requests extends it."""
+    """Set while the gate or another lab's sums wait for the result. Each request extends it."""
     result: RepetitionResult | None = None
 
     @property

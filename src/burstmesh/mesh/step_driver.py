@@ -161,7 +161,7 @@ class StepDriver:
         self._follow_epochs()
         has_amendments = self._select_amendments()
         self.contribution.forward_sums()
-        self.repetitions.send_samples()
+        self.repetitions.send_requests()
         if replica.fault and not catch_up.download:
             replica.restore_state()
         elif not (self.is_finished or catch_up.continue_download() or replica.fault):

@@ -83,8 +83,10 @@ class PeerCore:
     ) -> None:
         self.node.repetitions.handle_pool_repetition(step_id, shards, result)
 
-    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
-        return self.node.repetitions.request_repetition(step_id, shards)
+    def request_repetition(
+        self, step_id: StepId, shards: ShardSet, is_required: bool, has_mismatch: bool
+    ) -> bool:
+        return self.node.repetitions.request_repetition(step_id, shards, is_required, has_mismatch)
 
     def handle_pool_fault(self, description: str) -> None:
         self.node.pool_checks.handle_pool_fault(description)

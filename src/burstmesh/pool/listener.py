@@ -26,7 +26,9 @@ class PoolListener(Protocol):
     ) -> None:
         """Receive the result of `Pool.repeat_shards`."""
 
-    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
+    def request_repetition(
+        self, step_id: StepId, shards: ShardSet, is_required: bool, has_mismatch: bool
+    ) -> bool:
         """Ask another lab for `Pool.handle_remote_repetition`. Return False if none can compute."""
 
     def handle_pool_fault(self, description: str) -> None:

@@ -33,6 +33,8 @@ class PoolCapacity(msgspec.Struct, frozen=True):
     """Most memory domains have held all chunks of some weights, so they need only deltas."""
     has_plan_error: bool = False
     """The model of the open steps exceeds a memory limit, so the pool refuses every worker."""
+    has_one_machine: bool = False
+    """Its repetitions then run on the machine that they check."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,7 +69,8 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     domains = {worker.memory_domain for worker in workers}
     loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
     has_weights = 2 * len(domains & loaded_domains) > len(domains)
-    return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+    fields = (len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+    return PoolCapacity(*fields, has_one_machine=len({w.machine_id for w in workers}) == 1)
 
 
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:

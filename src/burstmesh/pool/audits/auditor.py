@@ -280,7 +280,12 @@ class Auditor:
                 audit.remote_deadline = (
                     now + _REMOTE_TIMEOUT_TASK_COUNT * task_s + estimator.timeout_s
                 )
-                if self._pool.listener.request_repetition(self._step.step_id, audit.shards):
+                if self._pool.listener.request_repetition(
+                    self._step.step_id,
+                    audit.shards,
+                    is_required=bool(self.find_wait_reason(audit)),
+                    has_mismatch=bool(audit.first_mismatch),
+                ):
                     audit.repetitions.append(Repetition(None))
         pending = [r for r in audit.repetitions if not (r.task or r.is_complete)]
         if pending and self.find_wait_reason(audit) and now > (audit.remote_deadline or 0):

@@ -242,7 +242,9 @@ class PoolSimulation:
     ) -> None:
         self.repetitions[shards] = result
 
-    def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
+    def request_repetition(
+        self, step_id: StepId, shards: ShardSet, is_required: bool, has_mismatch: bool
+    ) -> bool:
         return False
 
     def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
