@@ -4,6 +4,7 @@ from burstmesh.config.members import FOUNDERS_FILE_NAME, load_founders_id
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import approve_rate, copy_directory, create_mesh
 from tests.peer.test_upgrades import stage_upgrade
+from tests.storage.test_store import flip_byte
 from tests.support.meshes import run_peers, wait_until
 from tests.support.running_peers import wait_for_status
 from tests.support.runs import list_checksums, run_cli
@@ -58,6 +59,20 @@ def test_lagging_member_copies_no_abandoned_history(tmp_path):
     assert list_checksums(lagging.directory)[:5] == checksums
     output = run_cli("verify", healthy.directory, stale.directory, expected_status=1).stdout
     assert "differ at step" in output
+
+
+def test_verify_reports_a_corrupt_log_tail_and_a_start_repairs_it(tmp_path):
+    """The first start's fences are in the tail at step 0, and in the record of step 1 at step 2."""
+    peer, _ = peers = create_mesh(tmp_path, [1, 0]).peers
+    for step in (0, 2):
+        with run_peers(peers, until_step=step):
+            pass
+        flip_byte(peer.directory / "data/log-tail", 40)
+        output = run_cli("verify", peer.directory, expected_status=1).stdout
+        assert "the file log-tail is corrupt" in output
+        with run_peers(peers, until_step=step):
+            pass
+        run_cli("verify", *(peer.directory for peer in peers))
 
 
 def test_two_peers_that_contradict_each_other_report_a_stall(tmp_path):

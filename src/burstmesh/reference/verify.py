@@ -20,10 +20,12 @@ from burstmesh.model.huggingface.provenance import check_stored_function
 from burstmesh.reference.shard_processes import ShardProcesses
 from burstmesh.reference.trainer import LocalTrainer
 from burstmesh.storage.defects import find_file_defects
+from burstmesh.storage.frames import has_corrupt_frame
 from burstmesh.storage.identity import list_corrupt_identity_files
 from burstmesh.storage.log import FILE_NAME as LOG_FILE_NAME
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.log_entries import get_record_hash, is_abbreviated
+from burstmesh.storage.log_tail import TAIL_NAMES
 from burstmesh.storage.reader import (
     StoredRun,
     find_discarded_steps,
@@ -40,7 +42,9 @@ def verify_directory(path: Path) -> tuple[StoredRun, int, list[str]]:
     log_defect = find_log_defect(path, stored.view, store.log, store.is_foreign_snapshot)
     log_defects = filter(None, [log_defect, find_discarded_steps(store.log)])
     defects = [*log_defects, *find_file_defects(stored.store, stored.held_step)]
-    defects += [f"the file {name} is corrupt" for name in list_corrupt_identity_files(stored.view)]
+    corrupt_names = [name for name in TAIL_NAMES if has_corrupt_frame(stored.view, name)]
+    corrupt_names += list_corrupt_identity_files(stored.view)
+    defects += [f"the file {name} is corrupt" for name in corrupt_names]
     try:
         with limit_command_memory(path):
             restored_step = stored.restore_state(stored.step).head.step

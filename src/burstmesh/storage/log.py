@@ -343,6 +343,8 @@ class RecordLog:
         for name in _NAMES:
             if self._directory.get_size(name) > self._end_offsets[name]:
                 self._directory.truncate(name, self._end_offsets[name])
+        for tail in self._tails:
+            tail.drop_invalid_frames()
 
     def _extend_copy(self) -> None:
         if self._has_copy:

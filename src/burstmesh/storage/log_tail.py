@@ -33,6 +33,10 @@ class LogTail:
                 self.entries.append(entry)
                 self._end_offsets.append(frame.end)
 
+    def drop_invalid_frames(self) -> None:
+        if self._directory.get_size(self._name) > self._end_offsets[-1]:
+            self._directory.truncate(self._name, self._end_offsets[-1])
+
     def write_entries(self, entries: tuple[ControlEntry, ...]) -> None:
         """Durably replace the contents. Stored entries that begin `entries` are not rewritten."""
         count = len(self.entries) if tuple(self.entries) == entries[: len(self.entries)] else 0
