@@ -323,3 +323,16 @@ A [new mesh now draws a generation](bugs/new-mesh-admits-revoked-credential.md) 
 |---|---|---|
 | `test_lab_whose_log_ends_before_the_step_counts_for_the_first_step` | It expected the implicit approval that was the bug. It now expects none, and runs a fork that commits after that lab's `amend` | Otherwise stricter |
 | `fork_mesh` in peer/test_random_access.py | It runs `amend` for the labs without an approval | That could hide a missing approval, so it now asserts that only lagging labs lack one |
+
+## Tests that changed with the fence
+
+A model that had not written the [fence](log-slots-and-fence.md) checked these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| simulator/test_abandoned_histories.py | The new history begins with a reboot of all peers. Before, two meshes diverged without any restart, which no restore can cause | As strict. With this set-up, c352daf4 still fails exactly the four tests that were expected failures. Without the fence, the two of a lagging member violate P1 again |
+| `test_mesh_names_a_fork_if_a_live_backup_has_logged_a_change_of_members` | It replaces three expected failures that required the mesh to resume, and expects an exit that names `fork` | A smaller promise: the stall has become an error, not a recomputation. It still forbids any vote or commit. On real processes, the named `fork` continued with the reference's checksums |
+| `restore_live_backup` | It waits for a backup that has every committed step, and no gradient of the change | As strict. Other backups give up a step, which the checker must reject |
+| `test_mesh_decides_the_steps_whose_records_the_longest_log_has_lost` | The member with the gap now exits, and checksums replace the checker's comparison of hashes | Weaker, since the product is: c352daf4 kept that member. The manual states it, and the test now also requires that the error's remedy works |
+| `test_sums_from_wrongly_converted_weights_do_not_commit` | With a second digest, it no longer checked the other member's status | No wrong step may commit, as before. The status is asserted again, and may name the missing peer or its digest |
+| `test_start_without_a_majority_leaves_the_files_that_the_earlier_release_reads`, deleted; `test_start_raises_the_format` | A first start raises the format at once | A promise was withdrawn, and the changelog says so: after a trial start, only a backup returns to the earlier release. c352daf4 refuses the directory with status 2 and names both formats |

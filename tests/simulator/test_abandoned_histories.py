@@ -96,7 +96,8 @@ def restore_history_after_reported_step(is_abandoned):
 
     def cut_link_at_vote(message):
         checker.check_sent_message(follower, message)
-        if isinstance(message, Accepted) and leader.node.decision.get_record().amendments:
+        record = leader.node.decision.get_record()
+        if isinstance(message, Accepted) and record and record.amendments:
             simulation.network.cuts["test"] = {(follower.name, leader.name)}
 
     follower.host.on_send = cut_link_at_vote

@@ -443,6 +443,10 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
         )
         if has_second_digest:  # The peer keeps restoring itself, and may announce no digest.
             assert f"the machine of {peer.name} is faulty" in caplog.text
+            waits = f"missing {peer.name}", "confirm this peer's weights digest"
+            assert simulation.world.run_until(
+                lambda: any(wait in others[0].describe_state() for wait in waits), 5
+            )
         else:
             assert "confirm this peer's weights digest" in others[0].describe_state()
     else:

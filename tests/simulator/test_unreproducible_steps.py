@@ -147,9 +147,12 @@ def test_mesh_decides_the_steps_whose_records_the_longest_log_has_lost(holder_in
     for peer in peers:
         peer._checker = Mock()  # It would reject the second history at once.
         peer.start()
-    (error,) = wait_for_exits(simulation, [peers.pop(holder_index)])
+    (error,) = wait_for_exits(simulation, [holder := peers[holder_index]])
     assert f"step {len(records)} contradicts the log" in str(error)
-    wait_for_step(simulation, len(records) + 3, peers)
+    wait_for_step(simulation, len(records) + 3, [peer for peer in peers if peer is not holder])
+    holder.disk.replace_contents({})  # The error's remedy.
+    holder.start()
+    wait_for_step(simulation, len(records) + 6, peers)
     for peer in peers:
         log = open_store(simulation, peer).log
         assert all(log.read_record(record.step).checksum == record.checksum for record in records)
