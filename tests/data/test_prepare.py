@@ -106,10 +106,11 @@ def test_long_text_with_a_tokenizer_that_prepends_a_space(tmp_path: Path) -> Non
 
 def test_held_out_split_follows_documents(tmp_path: Path, tokenizer_path: str) -> None:
     path, output = tmp_path / "input.jsonl", tmp_path / "output"
-    path.write_bytes(JSON_LINES)
+    documents = list(dict.fromkeys(DOCUMENTS))  # A repeated one gets the split of its first copy.
+    path.write_text("".join(json.dumps({"text": text}) + "\n" for text in documents))
     training = prepare_file(path, output, tokenizer_path, held_out_fraction=0.1)
     held_out = read_tokens(output, "held-out")
-    assert training + held_out == encode_documents(tokenizer_path, DOCUMENTS)
+    assert training + held_out == encode_documents(tokenizer_path, documents)
     assert training[-1] == 0
     assert len(held_out) / len(training + held_out) == pytest.approx(0.1, abs=0.01)
 
