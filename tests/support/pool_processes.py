@@ -166,6 +166,9 @@ class ProcessPool:
     def handle_pool_quarantine(self, host_names, delivered_steps):
         """A step counts as committed once its sums are delivered."""
 
+    def has_other_lab(self):
+        return False
+
     def request_repetition(self, step_id, shards):
         return False
 

@@ -103,6 +103,8 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
     if pace := status.pace:
         rows |= {"Latency": format_latency(pace), "Pace set by": f"{pace.limit}: {pace.reason}"}
     rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
+    if error := pool.get("audit_worker_error"):
+        rows["Audits"] = f"the only host confirms its own results; no audit worker: {error}"
     rows["Pool events"] = _format_counts(
         {k: v for k, v in pool["counters"].items() if "bytes" not in k}
     )

@@ -36,11 +36,14 @@ class Repetitions:
         """With the lab to ask. The pool starts a step's tasks before the step has its id."""
         self._last_sample_lab = ""
 
+    def list_computing_labs(self) -> list[str]:
+        """Return the names of the other labs that are reachable and have workers."""
+        reachable = self._neighbors.reachable
+        return sorted(name for name, h in reachable.items() if h.pool.capacity.worker_count)
+
     def request_repetition(self, pool_step_id: StepId, shards: ShardSet) -> bool:
         """Ask the next other lab with workers for a sample. Return whether there is one."""
-        reachable = self._neighbors.reachable
-        names = sorted(name for name, h in reachable.items() if h.pool.capacity.worker_count)
-        if names:
+        if names := self.list_computing_labs():
             self._last_sample_lab = next((n for n in names if n > self._last_sample_lab), names[0])
             self._unsent_samples.append((self._last_sample_lab, pool_step_id, shards))
             self.send_samples()

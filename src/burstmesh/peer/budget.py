@@ -57,6 +57,8 @@ class ModelSizing(NamedTuple):
     """That of the workers."""
     memory: PeerMemory
     budget_bytes: int
+    audit_worker_bytes: int
+    """What one local worker would take from the budget, with the weights that it maps."""
 
     @property
     def spilled_bytes(self) -> int:
@@ -133,6 +135,17 @@ class PeerBudget:
         self.sizing = min(self.sizing, sizing, key=_rank_sizing)
         return sizing.plan
 
+    def reserve_audit_worker(self) -> None:
+        """Raise InputError if the peer would then have to stream its state from the disk."""
+        sizing, needed_bytes = self.sizing, self.sizing.audit_worker_bytes
+        rest = sizing._replace(budget_bytes=sizing.budget_bytes - needed_bytes)
+        if rest.spilled_bytes or not self.allocator.lower_limit(rest.limit_bytes):
+            raise InputError(
+                f"the peer's memory budget of {format_size(sizing.budget_bytes)} cannot hold "
+                f"{format_size(needed_bytes)} for a worker beside its state; add a host, or raise "
+                "--peer-memory or the limit of the peer's cgroup"
+            )
+
     def claim_spill_space(self) -> None:
         """Give up checkpoints for the spill files. Raise InputError if that would not be enough."""
         spilled_bytes = self.sizing.spilled_bytes
@@ -179,15 +192,16 @@ class PeerBudget:
         subject = _describe_model(run, step) if is_amended else "this model"
         limit_bytes = memory_budget.get_memory_limit_bytes()
         min_bytes = max(memory.min_budget_bytes, self._start_bytes)
+        each_worker_bytes = estimate_worker_bytes(run, engine, plan, self._member_count)
+        mapped_bytes = estimate_peer_memory(run, engine, self._member_count, True).pool_bytes
+        audit_worker_bytes = each_worker_bytes + mapped_bytes - memory.pool_bytes
         if self._requested_bytes is not None:
             check_budget(
                 budget_bytes := min(limit_bytes, self._requested_bytes), min_bytes, subject
             )
-            return ModelSizing(plan, memory, budget_bytes)
+            return ModelSizing(plan, memory, budget_bytes, audit_worker_bytes)
         # No local worker runs during a peer's start.
-        worker_bytes = self._worker_count * estimate_worker_bytes(
-            run, engine, plan, self._member_count
-        )
+        worker_bytes = self._worker_count * each_worker_bytes
         peer_bytes = memory.get_min_running_bytes()
         running_bytes = self._peer_count * peer_bytes + worker_bytes
         start_bytes = max(min_bytes, self._peer_count * self._start_bytes)
@@ -200,7 +214,8 @@ class PeerBudget:
                 f"{math.ceil(needed_bytes / (1 << 20))}MiB; lower {settings}, or add memory"
             )
         share_bytes = (limit_bytes - worker_bytes) // self._peer_count
-        return ModelSizing(plan, memory, max(share_bytes, memory.min_budget_bytes))
+        budget_bytes = max(share_bytes, memory.min_budget_bytes)
+        return ModelSizing(plan, memory, budget_bytes, audit_worker_bytes)
 
     def _count_missing_bytes(self, needed_bytes: int) -> int:
         with contextlib.suppress(OSError):  # The next write reports a failing disk.

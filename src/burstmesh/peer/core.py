@@ -86,6 +86,9 @@ class PeerCore:
     def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
         return self.node.repetitions.request_repetition(step_id, shards)
 
+    def has_other_lab(self) -> bool:
+        return bool(self.node.repetitions.list_computing_labs())
+
     def handle_pool_fault(self, description: str) -> None:
         self.node.pool_checks.handle_pool_fault(description)
 

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from burstmesh.config.members import (
     format_address,
     parse_address,
@@ -11,7 +13,7 @@ from burstmesh.config.run import RunConfig
 from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.launch.credential_renewer import CredentialRenewer
 from burstmesh.launch.host_plan import create_host_plan
-from burstmesh.launch.launcher import build_worker_environment
+from burstmesh.launch.launcher import Launcher, build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PilotServer
 from burstmesh.memory import is_receiving_paused
@@ -34,6 +36,7 @@ from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
 from burstmesh.pool.audits.canary import ComputeCanary
+from burstmesh.pool.context import AUDIT_WORKER_PREFIX
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
@@ -55,6 +58,7 @@ class WorkerAccess:
         self._own_digests: set[str] | None = set()
         """Those of the credentials that this process has issued, until it admits all others."""
         self._pending_renewer: CredentialRenewer | None = None
+        self._audit_launcher: Launcher | None = None
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
@@ -77,6 +81,7 @@ class WorkerAccess:
             PeerCompute(
                 create_canary_function(opened.run, opened.memory_plan),
                 self._prepare_model,
+                self._prepare_audit_launcher,
             ),
             open_fault_records(
                 opened.directory,
@@ -114,12 +119,23 @@ class WorkerAccess:
         plan = self._opened.budget.admit_model(run, step)
         return plan, create_canary_function(run.apply_model_amendments(step), plan)
 
+    def _prepare_audit_launcher(self) -> Launcher:
+        self._opened.budget.reserve_audit_worker()
+        if not self._audit_launcher:
+            config = replace(self._launcher_config, kind="local", command=None, function=None)
+            self._audit_launcher = create_launcher(self._runtime, config, self._create_environment)
+        assert self._audit_launcher
+        return self._audit_launcher
+
     def _create_environment(self, worker_id: str) -> dict[str, str]:
         opened, address = self._opened, self._local_address
         launcher = opened.config.launcher
-        if launcher.kind != "local":
+        is_audit_worker = worker_id.startswith(AUDIT_WORKER_PREFIX)
+        if launcher.kind != "local" and not is_audit_worker:
             own_member = find_own_member(opened.directory, opened.credential, self.pinned_members)
             address = own_member.address or address
+        if not is_audit_worker:
+            address = launcher.peer_address or address
         token = issue_worker_token(
             opened.credential,
             worker_id,
@@ -128,4 +144,4 @@ class WorkerAccess:
         )
         if self._own_digests is not None:
             self._own_digests.add(get_credential_digest(parse_token(token).certificate))
-        return build_worker_environment(launcher.peer_address or address, token, worker_id)
+        return build_worker_environment(address, token, worker_id)

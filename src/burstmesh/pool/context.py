@@ -17,6 +17,9 @@ from burstmesh.training.record import hash_bytes
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import CpuSet, Host, Registration, Report
 
+ID_PREFIX = "launched-"
+AUDIT_WORKER_PREFIX = f"{ID_PREFIX}audit-"
+
 
 @dataclass(eq=False)
 class Worker:
@@ -53,6 +56,11 @@ class Worker:
     @property
     def cpu_set(self) -> CpuSet:
         return self.registration.cpu_set
+
+    @property
+    def is_audit_worker(self) -> bool:
+        """Whether it computes only repetitions (`pool.audits.local_worker`)."""
+        return self.name.startswith(AUDIT_WORKER_PREFIX)
 
     @property
     def is_lone(self) -> bool:

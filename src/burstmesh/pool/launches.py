@@ -7,12 +7,11 @@ from itertools import takewhile
 from statistics import median_low
 
 from burstmesh.launch.launcher import Launcher, WorkerExit
-from burstmesh.pool.context import PoolContext
+from burstmesh.pool.context import ID_PREFIX, PoolContext
 from burstmesh.runtime import Timer
 
 logger = logging.getLogger(__name__)
 
-ID_PREFIX = "launched-"
 _DEMAND_STEPS = 8
 _MIN_BACKOFF_S = 0.5
 _MAX_BACKOFF_S = 60.0
@@ -30,6 +29,8 @@ class Launches:
     During a backoff, launches go one at a time. A failure doubles the delay between them, and only
     the success of such a launch halves it. So a launcher at its quota is asked at a bounded rate.
     """
+
+    _id_prefix, _counter_name = ID_PREFIX, "launch"
 
     def __init__(
         self,
@@ -96,7 +97,7 @@ class Launches:
     def launch_workers(self) -> None:
         limit = self._get_limit()
         while self._launcher and len(self._launched) < limit and not self._backoff_timer:
-            worker_id = self._context.create_launch_id(ID_PREFIX, "launch")
+            worker_id = self._context.create_launch_id(self._id_prefix, self._counter_name)
             self._launched[worker_id] = self.pending[worker_id] = self._context.runtime.get_time()
             if self._next_timeouts_s:
                 self._timeouts_s[worker_id] = self._next_timeouts_s.popleft()

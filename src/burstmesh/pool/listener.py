@@ -29,6 +29,9 @@ class PoolListener(Protocol):
     def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
         """Ask another lab for `Pool.handle_remote_repetition`. Return False if none can compute."""
 
+    def has_other_lab(self) -> bool:
+        """Return whether `request_repetition` would find a lab."""
+
     def handle_pool_fault(self, description: str) -> None:
         """The peer's machine is faulty. The pool has dropped all work and needs new weights."""
 

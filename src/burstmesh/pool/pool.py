@@ -19,6 +19,7 @@ from burstmesh.launch.launcher import Launcher
 from burstmesh.model.layout import Layout
 from burstmesh.pool.audits.canary import CanaryMonitor, ComputeCanary
 from burstmesh.pool.audits.deliveries import DeliveryLog
+from burstmesh.pool.audits.local_worker import PrepareLauncher
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import PoolContext
 from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
@@ -59,6 +60,7 @@ class PeerCompute(NamedTuple):
     """None for an engine whose bits depend on the CPU type."""
     prepare_model: Callable[[RunConfig, int], tuple[MemoryPlan, ComputeCanary | None]] | None = None
     """Returns the plan and the canary for an amended model at a step. Raises InputError."""
+    prepare_audit_launcher: PrepareLauncher | None = None
 
 
 class Pool:
@@ -84,8 +86,9 @@ class Pool:
         self._prepare_model = peer_compute.prepare_model
         self._peer_host = shared_memory.host
         ledger = FaultLedger(runtime, fault_record_storage, self._reconcile_soon)
+        launchers = (launcher, peer_compute.prepare_audit_launcher)
         self.manager = manager = WorkerManager(
-            context, launcher, shared_memory, ledger, self._reconcile_soon
+            context, *launchers, shared_memory, ledger, self._reconcile_soon
         )
         self.hosts = HostMonitor(context, manager, self._handle_distrust, self._handle_peer_fault)
         self.estimator = estimator = Estimator(context)
@@ -242,6 +245,7 @@ class Pool:
     def set_active(self, is_active: bool) -> None:
         """Launch workers, or release the launched ones because no step will follow."""
         self.manager.launches.set_active(is_active)
+        self.manager.audit_launches.set_active(is_active)
 
     def close(self) -> None:
         self._is_closed = True
@@ -366,6 +370,7 @@ class Pool:
             context.plan_error = str(error)
             manager.launches.show_error("this lab only votes", context.plan_error)
         manager.launches.last_error, self._capacity = context.plan_error, None
+        manager.audit_launches.cancel_request()  # The next one reserves memory for this model.
         for worker in list(manager.connected.values()):
             if not manager.replace_worker(worker):
                 manager.remove_worker(worker)

@@ -46,6 +46,7 @@ class Reconciler:
         self._steps = steps
         self._manager, self._usage = pool.manager, pool.usage
         self._invalidate_capacity = pool.on_assignment_change
+        self._listener = pool.listener
         self._reachability = topology.reachability
         self._links = LinkMonitor(context, estimator, topology, probes, self.flows)
         self._sender = StateSender(context, estimator, probes, pool.canary)
@@ -135,6 +136,9 @@ class Reconciler:
     def _assess_workers(self) -> None:
         """Speeds set the probes' timeouts, probes the link delays, and those decide who serves."""
         workers = self._manager.ready
+        # Other labs repeat samples only with the native engine.
+        is_native = self._context.model.engine == "native"
+        self._manager.update_audit_worker(is_native and self._listener.has_other_lab())
         self._estimator.update_estimates(workers)
         self.probes.collect_results(workers)
         self._links.update_workers(workers)

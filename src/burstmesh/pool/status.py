@@ -52,6 +52,8 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The reason for each."""
     suspect_hosts: dict[str, str] = {}
     """Those, and the connected hosts that are unverified (`pool.quarantine`)."""
+    audit_worker_error: str | None = None
+    """Why the peer runs no audit worker, so that the only host confirms its own results."""
 
 
 def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconciler) -> PoolCapacity:
@@ -97,6 +99,7 @@ def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
         excluded_hosts={record.host.name: record.reason for record in records.exclusions},
         quarantined_hosts=quarantined,
         suspect_hosts=dict.fromkeys(unverified, "awaits its first match") | quarantined,
+        audit_worker_error=manager.audit_launches.find_error(),
     )
 
 
@@ -124,7 +127,8 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
         if (audit.failure or audit.terms.is_complete) and (
             reason := step.auditor.find_wait_reason(audit)
         ):
-            progress = "waits for another host"
+            is_starting = manager.audit_launches.is_starting
+            progress = f"waits for {'the audit worker' if is_starting else 'another host'}"
             for task in [r.task for r in audit.repetitions if not r.is_complete]:
                 progress = _describe_task(relays, task) if task else "is in another lab"
             return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"

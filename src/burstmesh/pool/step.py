@@ -215,7 +215,8 @@ class PoolStep:
         reserved_worker = None
         if queued and not any(task.lost_workers for task in queued):
             next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
-            reserved_worker = self._runner.choose_worker(scheduler.list_idle(), next_workers)
+            idle = scheduler.list_idle(self._pool.manager.list_repeating())
+            reserved_worker = self._runner.choose_worker(idle, next_workers)
         self.dispatcher.dispatch_tasks(servers, reserved_worker)
         self.auditor.add_audits()
         self._start_repetitions()
@@ -252,7 +253,8 @@ class PoolStep:
             return
         scheduler = self.scheduler
         self._runner.update_candidates()
-        idle = list(dict.fromkeys([*scheduler.list_idle(), *scheduler.list_releasable()]))
+        idle = scheduler.list_idle(self._pool.manager.list_repeating())
+        idle = list(dict.fromkeys([*idle, *scheduler.list_releasable()]))
         idle = list(filter(self._pool.manager.is_trusted, idle))
         self.requests.start_repetitions(idle, is_awaited=True)
         self.auditor.start_repetitions(idle, is_awaited=True)
@@ -303,7 +305,8 @@ class PoolStep:
         task.lineage_id = self._context.create_id()
         if failure.shard is None:
             self.context.record_event("error", worker)
-            self._pool.manager.launches.report_error(worker.name, failure.detail, was_ready=True)
+            launches = self._pool.manager.get_launches(worker.name)
+            launches.report_error(worker.name, failure.detail, was_ready=True)
             self._pool.manager.remove_worker(worker)
             return
         self.context.record_event("range_error", worker, shard=failure.shard)

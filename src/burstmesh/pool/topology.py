@@ -177,7 +177,8 @@ class Topology:
         return worker.memory_domain == self._peer_domain
 
     def maps_peer_weights(self, worker: Worker) -> bool:
-        return self.is_beside_peer(worker) and self._context.config.topology != "relayed"
+        is_relayed = self._context.config.topology == "relayed" and not worker.is_audit_worker
+        return self.is_beside_peer(worker) and not is_relayed
 
     def list_supplied_domains(self) -> set[str]:
         """Return those that can hold the step's weights besides another step's.
@@ -200,7 +201,8 @@ class Topology:
         """Return whether `worker` exchanges weights and sums with the peer only."""
         mode = self._context.config.topology
         is_local = self.is_beside_peer(worker) and self.is_small(worker)
-        return mode == "direct" or (mode == "auto" and is_local) or worker in self._bypassing
+        is_bypassing = worker in self._bypassing or worker.is_audit_worker
+        return mode == "direct" or (mode == "auto" and is_local) or is_bypassing
 
     def is_small(self, worker: Worker) -> bool:
         """Return whether the peer can afford traffic of each worker like `worker`."""

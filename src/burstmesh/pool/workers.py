@@ -12,10 +12,11 @@ from burstmesh.launch.launcher import Launcher
 from burstmesh.model.factory import hash_factory
 from burstmesh.model.function_sample import get_function_sample
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
-from burstmesh.pool.context import PoolContext, Worker
+from burstmesh.pool.audits.local_worker import AuditWorkerLaunches, PrepareLauncher
+from burstmesh.pool.context import AUDIT_WORKER_PREFIX, ID_PREFIX, PoolContext, Worker
 from burstmesh.pool.domains import is_same_domain
 from burstmesh.pool.fault_records import FaultLedger
-from burstmesh.pool.launches import ID_PREFIX, Launches
+from burstmesh.pool.launches import Launches
 from burstmesh.pool.plan_fallback import PlanFallback
 from burstmesh.runtime import Link
 from burstmesh.transfer.budget import MemoryPlan
@@ -44,6 +45,7 @@ class WorkerManager:
         self,
         context: PoolContext,
         launcher: Launcher | None,
+        prepare_audit_launcher: PrepareLauncher | None,
         peer_memory: SharedMemory,
         ledger: FaultLedger,
         on_removal: Callable[[], None],
@@ -55,9 +57,9 @@ class WorkerManager:
         self.is_run_finished = False
         """Whether the pilots have been told to exit."""
         self._plan_fallback = PlanFallback(context, self._remove_workers)
-        self.launches = Launches(
-            context, launcher, self._disconnect_worker, self._plan_fallback.handle_memory_kill
-        )
+        callbacks = (self._disconnect_worker, self._plan_fallback.handle_memory_kill)
+        self.launches = Launches(context, launcher, *callbacks)
+        self.audit_launches = AuditWorkerLaunches(context, prepare_audit_launcher, *callbacks)
         self._context = context
         self._peer_memory = peer_memory
         self._on_removal = on_removal
@@ -89,8 +91,19 @@ class WorkerManager:
         ledger, registration = self.ledger, worker.registration
         return not (ledger.find_quarantine(registration) or ledger.find_exclusion(registration))
 
+    def get_launches(self, worker_id: str) -> Launches:
+        return self.audit_launches if worker_id.startswith(AUDIT_WORKER_PREFIX) else self.launches
+
+    def update_audit_worker(self, has_other_lab: bool) -> None:
+        workers, peer_domain = self.list_computing(), self._peer_memory.beacon
+        self.audit_launches.update_need(workers, peer_domain, has_other_lab)
+
     def list_computing(self) -> list[Worker]:
         """Return the workers that may compute tasks."""
+        return [worker for worker in self.list_repeating() if not worker.is_audit_worker]
+
+    def list_repeating(self) -> list[Worker]:
+        """Return the workers whose repetitions count."""
         workers = [worker for worker in self.ready if not worker.registration.is_aggregator]
         return (
             list(filter(self.is_trusted, workers)) if self.ledger.records.quarantines else workers
@@ -126,18 +139,19 @@ class WorkerManager:
         if registration.killed_worker_id:
             self._plan_fallback.handle_memory_kill(registration.killed_worker_id, is_launched=False)
         worker_id, plan = registration.worker_id, self._choose_plan(registration)
+        launches = self.get_launches(worker_id)
         if link in self.connected:
             if self.connected[link].registration != registration:
                 raise ProtocolError(f"worker {worker_id!r} has registered twice")
-        elif worker_id in self.launches.released:
+        elif worker_id in launches.released:
             link.close()  # Its termination is under way, and is no error.
         elif reason := self._find_rejection_reason(registration):
-            self.launches.show_error(f"refused worker {worker_id}", reason)
+            launches.show_error(f"refused worker {worker_id}", reason)
             link.send(Rejection(reason))
             self._context.runtime.call_later(_EXIT_GRACE_S, link.close)
         else:
             self.get_worker_seconds()
-            self.launches.handle_connection(worker_id)
+            launches.handle_connection(worker_id)
             self._plan_fallback.add_worker(worker_id)
             assert plan
             worker = self.connected[link] = Worker(link, registration, plan, registration.beacon)
@@ -164,7 +178,7 @@ class WorkerManager:
                 worker.cpu_type = report.cpu_type or worker.machine_id
                 worker.has_equal_cores = bool(report.cpu_type)
             self.ready[worker], worker.ready_at = None, worker.heard_at
-            self.launches.handle_ready(worker.name)
+            self.get_launches(worker.name).handle_ready(worker.name)
 
     def locate_worker(self, worker: Worker, reached_beacon: str | None) -> None:
         """Set the memory domain and the machine id of a worker that has neither yet."""
@@ -180,7 +194,8 @@ class WorkerManager:
 
     def remove_worker(self, worker: Worker) -> None:
         self.get_worker_seconds()
-        if worker in self.ready and not worker.registration.is_aggregator:
+        will_restart = worker.name not in self.audit_launches.released
+        if worker in self.ready and will_restart and not worker.registration.is_aggregator:
             self._losses[worker.machine_id] = self._context.get_time(), worker
         self.connected.pop(worker.link, None)
         self.ready.pop(worker, None)
@@ -188,27 +203,28 @@ class WorkerManager:
         worker.link.close()
 
         def terminate_worker() -> None:
-            self.launches.terminate_worker(worker.name)
+            self.get_launches(worker.name).terminate_worker(worker.name)
 
         self._context.runtime.call_later(_EXIT_GRACE_S, terminate_worker)
         self._on_removal()
 
     def replace_worker(self, worker: Worker) -> bool:
         """End `worker`. Return False, and keep it, if nobody would start another in its place."""
-        if self.launches.terminate_worker(worker.name):
+        if self.get_launches(worker.name).terminate_worker(worker.name):
             return True
         if worker.registration.is_replaceable:
             self.remove_worker(worker)
         return worker.registration.is_replaceable
 
     def handle_loss(self, worker: Worker) -> None:
-        is_released = self.is_run_finished or worker.name in self.launches.released
-        if worker in self.ready and not is_released:
+        is_released = worker.name in self.get_launches(worker.name).released
+        if worker in self.ready and not (is_released or self.is_run_finished):
             self._context.record_event("death", worker)
         self.remove_worker(worker)
 
     def close(self) -> None:
         self.launches.close()
+        self.audit_launches.close()
         self._remove_workers()
 
     def _remove_workers(self) -> None:
@@ -237,7 +253,8 @@ class WorkerManager:
 
     def _find_rejection_reason(self, registration: Registration) -> str | None:
         worker_id, cap_bytes = registration.worker_id, registration.memory_cap_bytes
-        if worker_id.startswith(ID_PREFIX) and worker_id not in self.launches.pending:
+        pending_ids = self.get_launches(worker_id).pending
+        if worker_id.startswith(ID_PREFIX) and worker_id not in pending_ids:
             return "its worker id is stale: this peer is not waiting for that launch"
         if any(worker.name == worker_id for worker in self.connected.values()):
             return "its worker id is in use"

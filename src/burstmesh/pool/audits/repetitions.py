@@ -108,14 +108,13 @@ class RepetitionRunner:
     def update_candidates(self) -> None:
         """Call this before `list_unchecked`. A host whose workers restart still counts."""
         machines: dict[str, list[Worker]] = {}
-        for worker in self._manager.list_computing():
+        for worker in self._manager.list_repeating():
             machines.setdefault(worker.machine_id, []).append(worker)
         for worker in self._manager.list_recently_lost():
             machines.setdefault(worker.machine_id, [worker])
         self._candidates = [worker for workers in machines.values() for worker in workers[:2]]
-        if (
-            self._scheduler.step.memory_domains is not None
-        ):  # Some hosts await the older step's end.
+        awaits_older_step = self._scheduler.step.memory_domains is not None
+        if awaits_older_step or self._manager.audit_launches.is_starting:
             self._progress_at = self._context.get_time()
 
     def find_distance(self, job: RepetitionJob, producer: Worker) -> Distance | None:
@@ -161,6 +160,10 @@ class RepetitionRunner:
         producers = self.list_unchecked(job)
         if job.repetitions and not (producers or pending):
             return
+        if any(self.find_distance(job, w) is not Distance.INDEPENDENT for w in producers):
+            self._manager.audit_launches.request_worker()
+            if self._manager.audit_launches.is_starting:
+                return
         self._has_timed_out |= is_awaited and waited_s > timeout_s
         workers = [
             worker

@@ -235,4 +235,4 @@ class Scheduler:
             cpu_s=attempt.report.cpu_s if attempt.report else 0.0,
         )
         if event_name == "attempt":
-            self._manager.launches.handle_success(worker.name)
+            self._manager.get_launches(worker.name).handle_success(worker.name)

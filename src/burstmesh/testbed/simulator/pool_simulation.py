@@ -245,6 +245,9 @@ class PoolSimulation:
     def request_repetition(self, step_id: StepId, shards: ShardSet) -> bool:
         return False
 
+    def has_other_lab(self) -> bool:
+        return False
+
     def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
         pass
 

@@ -11,6 +11,8 @@ from typing import Any, Literal, TypeAlias
 from burstmesh.config.run import RunConfig
 from burstmesh.launch.launcher import ExitKind, LauncherListener, WorkerExit
 from burstmesh.model.layout import Layout
+from burstmesh.pool.audits.local_worker import AuditWorkerLaunches
+from burstmesh.pool.context import AUDIT_WORKER_PREFIX
 from burstmesh.pool.pool import PeerCompute
 from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.runtime import Buffer, Identity, Link
@@ -57,6 +59,8 @@ class WorkerProfile:
     """Aggregators on machines of their own, whose links are as fast as their CPU."""
     can_map_memory: bool = True
     naming: Naming = "distinct"
+    has_audit_launcher: bool = False
+    """Whether the peer's machine can run an audit worker."""
 
 
 class SimulatedLauncher:
@@ -93,18 +97,25 @@ class SimulatedLauncher:
         peer_host.machine_name = self._peer_machine.name
         self.peer_memory = SimulatedMemory(self._peer_machine, lambda: peer_host.process.is_alive)
         self._listener: LauncherListener | None = None
+        self._audit_listener: LauncherListener | None = None
 
     def create_peer_compute(self, run: RunConfig) -> PeerCompute:
-        return PeerCompute(compute_canary if run.model.engine == "native" else None)
+        canary = compute_canary if run.model.engine == "native" else None
+        return PeerCompute(
+            canary, None, (lambda: self) if self.profile.has_audit_launcher else None
+        )
 
     def start(self, listener: LauncherListener) -> None:
+        if isinstance(listener, AuditWorkerLaunches):
+            self._audit_listener = listener
+            return
         self._listener = listener
         for _ in range(self.profile.aggregator_count):
             self._launch_worker(None, self._create_machine())
 
     def launch(self, worker_id: str) -> None:
         size, machine = self.profile.workers_per_machine, self._peer_machine
-        if size:
+        if size and not worker_id.startswith(AUDIT_WORKER_PREFIX):
             counts = Counter(w.machine for w in self.workers.values() if not w.is_aggregator)
             free = (machine for machine in self.machines if counts[machine] < size)
             machine = next(free, None) or self._add_machine()
@@ -128,10 +139,12 @@ class SimulatedLauncher:
     def report_exit(self, worker: "SimulatedWorker", kind: ExitKind) -> None:
         del self.workers[worker.worker_id]
         process, machine = self.peer_host.process, worker.machine
-        if not (self._listener and process.is_alive):
+        is_audit_worker = worker.worker_id.startswith(AUDIT_WORKER_PREFIX)
+        listener = self._audit_listener if is_audit_worker else self._listener
+        if not (self._listener and listener and process.is_alive):
             return
         if not worker.is_aggregator:
-            report = partial(self._listener.handle_worker_exit, worker.worker_id, WorkerExit(kind))
+            report = partial(listener.handle_worker_exit, worker.worker_id, WorkerExit(kind))
             process.call_later(self._world.draw_duration(1e-4, 0.05), report)
         elif machine in self.machines:
             self._launch_worker(None, machine, worker.cached_stripe)
