@@ -5,6 +5,7 @@
 
 import contextlib
 import math
+import random
 import re
 
 import pytest
@@ -118,6 +119,39 @@ def test_a_sender_that_corrupts_sums_while_sending_is_quarantined():
         intercept_messages(handler, corrupt_sum)
     simulated.run_step()
     assert victim.machine.name in get_quarantined_hosts(simulated)
+
+
+@pytest.mark.parametrize("role", ["sender", "receiver"])
+def test_a_host_that_corrupts_only_transfers_is_excluded(role):
+    topology = "direct" if role == "sender" else "relayed"
+    simulated = PilotPool(8, [4] * 3, topology=topology, plan={"max_shards": 1})
+    kind = "received_sum" if role == "receiver" else None
+    injector = HostFaultInjector(simulated, kind, 0.2, max_count=1000)
+    injector.faulty_machine = simulated.machines[0]
+    identities = {w.host.identity for w in simulated.list_workers(injector.faulty_machine)}
+
+    def corrupt_sum(link, message, payload):
+        is_faulty = role == "sender" and isinstance(message, Sum) and link.remote in identities
+        return message, flip_last_byte(payload) if is_faulty else payload
+
+    intercept_messages(simulated.pool, corrupt_sum)
+    while not simulated.get_excluded_hosts():
+        assert simulated.step_id.step < 40 and not simulated.run_unchecked_step()
+    assert simulated.get_excluded_hosts() == [injector.faulty_machine.name]
+
+
+@pytest.mark.parametrize("faulty_index", [0, None], ids=["host", "peer"])
+@pytest.mark.parametrize("seed", range(5))
+def test_corrupt_transfers_exclude_no_healthy_end(seed, faulty_index):
+    simulated, generator = PilotPool(1, [1] * 3), random.Random(seed)
+    ends = [*simulated.pool.manager.ready, None]
+    faulty = ends.pop(-1 if faulty_index is None else faulty_index)
+    simulated.pool.hosts.add_corrupt_transfer("sum", [faulty, ends[0]])
+    for _ in range(30):
+        other = ends[1] if generator.random() < 0.8 else generator.choice(ends)
+        simulated.pool.hosts.add_corrupt_transfer("sum", [faulty, other])
+        simulated.pool.hosts.handle_delivered_assignment()
+    assert set(simulated.get_excluded_hosts()) <= {faulty and faulty.host.name}
 
 
 @pytest.mark.parametrize("fault_s", [0.1, 0.5 * SHARD_S])

@@ -12,7 +12,7 @@ results had a mismatch that is no proof of a fault.
 """
 
 import logging
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 RETURN_MATCH_COUNT = 20
 _PEER_FAULT_TRANSFER_COUNT = 4
 """This many corrupt transfers of one assignment, with several hosts, are the peer's fault."""
+_EXCLUSION_TRANSFER_COUNT = 6
+"""That of three quarantines. Duplicates send no sums, so their matches do not refute this fault."""
 _MAX_HOST_COUNT = 4096
 
 
@@ -53,6 +55,8 @@ class HostMonitor:
         """The step of each host's latest match."""
         self._corrupt_machine_ids: set[str] = set()
         """The machines that have had one corrupt transfer."""
+        self._corrupt_transfers: deque[frozenset[str | None]] = deque(maxlen=_MAX_HOST_COUNT)
+        """The machine ids of the ends of each that no fault explains yet. None is the peer."""
         self._peer_counterpart_ids: list[str] = []
         """The machine of each one with the peer, since the last delivered assignment."""
 
@@ -118,10 +122,15 @@ class HostMonitor:
             if not workers or (is_frequent and len(set(counterpart_ids)) > 1):
                 self._corrupt_machine_ids -= set(counterpart_ids)
                 counterpart_ids.clear()
+                self._forget_transfers(None)
                 suffix = ", after a transfer with another host" if workers else ""
                 self._on_peer_fault(description + suffix)
                 return
         self._corrupt_machine_ids.symmetric_difference_update(workers)
+        self._corrupt_transfers.append(frozenset(w.machine_id if w else None for w in ends))
+        for worker in repeated:
+            if self._is_transfer_fault_proven(worker.machine_id):
+                self.exclude_host(worker, "had the corrupt transfers of three quarantines")
         self.quarantine_hosts(repeated, f"had two corrupt transfers, the second of a {subject}")
 
     def quarantine_hosts(self, workers: Collection[Worker], reason: str) -> None:
@@ -151,6 +160,7 @@ class HostMonitor:
         logger.error("excluding host %s: its worker %s %s", worker.host.name, worker.name, reason)
         self._context.record_event("exclusion", worker, host=worker.host.name, reason=reason)
         other_ids = self._list_other_machines([worker])
+        self._forget_transfers(worker.machine_id)
         records = self._ledger.records.add_exclusion(self._create_record(worker, reason))
         ended = (q for q in records.quarantines if q.covers_worker(worker.registration))
         self._ledger.set_records(records.remove_quarantines(ended))
@@ -166,6 +176,22 @@ class HostMonitor:
 
     def readmit_host(self, name: str | None) -> None:
         self._ledger.set_records(self._ledger.records.readmit_host(name))
+
+    def _is_transfer_fault_proven(self, machine_id: str) -> bool:
+        """Return whether it has many corrupt transfers, and two remain whichever other is faulty.
+
+        The peer counts as another machine only if it has a corrupt transfer with a third.
+        """
+        own = [ends for ends in self._corrupt_transfers if machine_id in ends]
+        counts = Counter(end for ends in own for end in ends if end != machine_id)
+        if not any(None in ends and machine_id not in ends for ends in self._corrupt_transfers):
+            del counts[None]
+        is_explained = len(own) - max(counts.values(), default=0) < 2
+        return len(own) >= _EXCLUSION_TRANSFER_COUNT and not is_explained
+
+    def _forget_transfers(self, machine_id: str | None) -> None:
+        for ends in [ends for ends in self._corrupt_transfers if machine_id in ends]:
+            self._corrupt_transfers.remove(ends)
 
     def _list_other_machines(self, workers: Collection[Worker]) -> set[str]:
         """Return the ids of the verified machines that cannot be those of `workers`."""
