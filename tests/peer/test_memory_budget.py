@@ -121,6 +121,21 @@ def test_the_default_budget_leaves_room_for_the_local_workers(tmp_path, monkeypa
     assert sizing.budget_bytes >= sizing.memory.min_budget_bytes
 
 
+def test_an_audit_worker_takes_only_memory_that_the_state_does_not_need(tmp_path, monkeypatch):
+    run_path = write_run(tmp_path, model={"width": 512, "vocab_size": 4096})
+    run_cli("init", run_path, "--dir", tmp_path / "mesh", "--peer", "a=127.0.0.1:1")
+    limit_bytes = find_smallest_budget(tmp_path / "mesh/a")
+    monkeypatch.setattr(memory_budget, "get_memory_limit_bytes", lambda: limit_bytes)
+    with pytest.raises(InputError, match=r"cannot hold .* for a worker"):
+        OpenedPeer(tmp_path / "mesh/a", PeerOptions(workers=0)).budget.reserve_audit_worker()
+    limit_bytes = 8 << 30
+    opened = OpenedPeer(tmp_path / "mesh/a", PeerOptions(workers=0))
+    for _ in range(2):
+        opened.budget.reserve_audit_worker()
+        reserved_bytes = opened.budget.sizing.limit_bytes - opened.budget.allocator._limit_bytes
+        assert reserved_bytes == pytest.approx(get_worker_bytes(opened), rel=0.1)
+
+
 def test_the_peers_of_a_local_mesh_divide_one_limit(tmp_path, monkeypatch):
     mesh = LocalMesh(create_run(tmp_path), tmp_path / "mesh", MeshSettings(worker_counts=[1, 2, 4]))
     mesh.__exit__()

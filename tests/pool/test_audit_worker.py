@@ -51,6 +51,7 @@ def test_with_complete_audits_no_wrong_term_of_the_only_host_is_delivered(seed):
     simulated.start_step()
     simulated.wait_until(lambda: simulated.sums or simulated.get_quarantined_hosts())
     assert faulty.name in simulated.get_quarantined_hosts() and not simulated.sums
+    assert "quarantined" in simulated.pool.get_status().audit_worker_error
     simulated.add_machine(2)
     simulated.finish_step()
     for _ in range(24):

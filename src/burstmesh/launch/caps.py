@@ -100,7 +100,7 @@ class RlimitCaps(DutyCycleCaps):
 
 def enter_leaf_cgroup(config: LauncherConfig) -> None:
     """Call it before starting any child, which would keep the workers from getting cgroups."""
-    if config.kind == "local" and config.enforcement in ("auto", "cgroup"):
+    if config.enforcement in ("auto", "cgroup"):  # Any peer may launch an audit worker.
         with contextlib.suppress(OSError):  # `select_enforcement` reports the cause.
             get_own_cgroup()
 

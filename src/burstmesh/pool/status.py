@@ -99,8 +99,14 @@ def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
         excluded_hosts={record.host.name: record.reason for record in records.exclusions},
         quarantined_hosts=quarantined,
         suspect_hosts=dict.fromkeys(unverified, "awaits its first match") | quarantined,
-        audit_worker_error=manager.audit_launches.find_error(),
+        audit_worker_error=_find_audit_worker_error(pool),
     )
+
+
+def _find_audit_worker_error(pool: PoolServices) -> str | None:
+    if any(worker.is_audit_worker for worker in pool.manager.list_quarantined()):
+        return "the peer's machine is quarantined"
+    return pool.manager.audit_launches.find_error()
 
 
 def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
