@@ -40,7 +40,8 @@ Seconds of a simulated step, whose shard takes 8 s. Simulated time is determinis
 
 The pool no longer audits its first step, but the leader repeats one task of it, which this table does not include.
 
-The fourth row is the price. The verifier had a core of the peer's machine. A duplicate takes one of the pool, and if the shards fill the cores exactly and attempts have no threads, it
+Later, samples moved into the time between a pool's last sum and the step's end, if the previous step had enough of it. With 16 s of that, the fourth row is IDLE_FIGURE.
+The table's steps follow each other at once, and there the fourth row is the price. The verifier had a core of the peer's machine. A duplicate takes one of the pool, and if the shards fill the cores exactly and attempts have no threads, it
 adds a round. A sample of lowest priority would avoid that, and would never test such a pool.
 
 `plan` for the recipe with 16 peers: a peer needs 8.5 GiB instead of 10.0, and its smallest budget is 809 MiB instead of 1.6 GiB. The verifier was 848 MiB of that, and its copy of the weights 655 MiB.
@@ -64,4 +65,6 @@ adds a round. A sample of lowest priority would avoid that, and would never test
 - **Quarantine both hosts after a mismatch with another lab.** One faulty host would then disable every lab with one host that it audits. A second lab decides.
 - **An exact norm for a task of one shard.** That is another pass over the gradient. The estimate from the packed sum is free, so exact norms are computed only where the leader compares them: with masks or the torch engine.
 - **Replicate quarantines.** A return would need an event like a readmission. A lost quarantine is found again, so only exclusions are replicated.
-- **Launch a worker on the peer's machine for a lone member with one remote host.** That is the verifier again, with its memory. The pool logs that the host audits itself, and the operator can start such a worker.
+- **Let a lone member's only host confirm itself, and log that.** It was the first version, and broke the meaning of `audit_fraction = 1`. The audit worker replaced it: a second
+  instance of `Launches` with a limit of one, so it has the ordinary backoff and timeouts. Unlike the verifier, it costs memory only in a pool that needs it.
+- **Fill a sample's additional round with further samples, on credit.** Not built. The cost would equal the share, but at the default fraction such a pool would go 100 steps without a sample.

@@ -9,7 +9,9 @@ from burstmesh.data.shard_rows import NO_TARGET, encode_masked_row, has_targets
 from burstmesh.pool.audits import auditor
 from burstmesh.pool.audits.auditor import Auditor
 from burstmesh.pool.workers import RESTART_TIMEOUT_S
+from burstmesh.testbed.simulator import engine
 from burstmesh.training.fixed_point import GradientRangeError
+from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import Host
 from tests.pool.test_overlap import PROFILES, start_two_steps
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
@@ -73,6 +75,53 @@ def test_a_sample_lengthens_no_step_of_a_pool_with_a_spare_core(max_threads):
         durations_s[audit_fraction] = max(simulated.run_step() for _ in range(5))
     assert simulated.counters["audit"] >= 4
     assert durations_s[1 / 14] < durations_s[0] + SHARD_S / 10
+
+
+NO_IDLE_TIME = pytest.mark.xfail(strict=True, reason="a duplicate ends with its step")
+
+
+@pytest.mark.parametrize(
+    ("shard_count", "has_spares", "idle_s"),
+    [
+        (4, False, 2 * SHARD_S),
+        (4, True, 2 * SHARD_S),
+        (8, False, 2 * SHARD_S),
+        pytest.param(4, False, 1, marks=NO_IDLE_TIME),
+    ],
+)
+def test_a_sample_adds_no_round_if_the_shards_fill_the_cores(shard_count, has_spares, idle_s):
+    simulated = PilotPool(
+        shard_count, [2, 2], audit_fraction=1 / shard_count, plan={"max_shards": 1}
+    )
+    for machine in simulated.machines if has_spares else ():
+        simulated.start_worker(machine)
+    durations_s = []
+    for _ in range(5):
+        durations_s.append(simulated.run_step())
+        simulated.advance_time(idle_s)
+    assert simulated.counters["audit_match"] == 5
+    assert max(durations_s[2:]) < 1.05 * SHARD_S * (shard_count + 1) / 4
+
+
+def test_samples_continue_when_the_idle_time_of_a_pool_ends():
+    simulated = PilotPool(4, [2, 2], audit_fraction=1 / 4)
+    for idle_s in [3 * SHARD_S] * 3 + [1] * 4:
+        simulated.run_step()
+        simulated.advance_time(idle_s)
+    assert simulated.counters["audit_match"] >= 6
+
+
+@pytest.mark.parametrize("idle_s", [1.5 * SHARD_S, pytest.param(1, marks=NO_IDLE_TIME)])
+def test_the_only_worker_of_a_lab_finishes_another_labs_sample(idle_s):
+    simulated, shards = PilotPool(1, [1]), ShardSet.from_range(0, 1)
+    for step in range(1, 4):
+        simulated.start_step()
+        simulated.advance_time(1)
+        tokens = engine.read_shards(step, shards)
+        simulated.pool.repeat_shards(simulated.step_id, shards, tokens, is_required=False)
+        simulated.finish_step()
+        simulated.advance_time(idle_s)
+    assert simulated.repetitions
 
 
 @pytest.mark.parametrize("shard_count", [4, 8, 24], ids=["spares", "one round", "three rounds"])

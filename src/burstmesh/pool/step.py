@@ -1,5 +1,6 @@
 """A pool's work on one generation of weights: tasks, groups, sums, boundaries and audits."""
 
+import math
 from collections.abc import Collection
 from functools import partial
 from typing import Any
@@ -55,6 +56,7 @@ class PoolStep:
         self._streaming = DeferredCall(context.runtime, self._stream_totals)
         self.is_open = True
         self.shard_count = 0
+        self._delivered_at = math.inf
         self.is_blocked = self.has_queued_tasks = False
         self.scheduler = scheduler = Scheduler(self.context, pool.manager, pool.estimator)
         self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
@@ -127,6 +129,9 @@ class PoolStep:
 
     def close(self) -> None:
         """Free the sums and boundaries at once. The rest waits for the garbage collector."""
+        if self.is_open and self.shard_count:
+            idle_s = self._context.get_time() - self._delivered_at
+            self._pool.rotation.idle_s = 0.0 if self.scheduler.assignments else idle_s
         self.is_open = False
         self._streaming.close()
         for assignment in list(self.scheduler.assignments):
@@ -208,10 +213,13 @@ class PoolStep:
                 self._deliver_totals(assignment, gradient_indices)
 
     def place_attempts(self) -> None:
-        """Repetitions get idle workers before the queued tasks do, as does a sample that is due."""
+        """Repetitions get idle workers before the queued tasks do, as does a sample that is due.
+
+        If the pool usually idles for a task's duration at the end of a step, samples use that time.
+        """
         scheduler, rotation, servers = self.scheduler, self._pool.rotation, self.list_servers()
         self._start_repetitions()
-        queued = scheduler.list_queued() if rotation.is_due else []
+        queued = scheduler.list_queued() if rotation.is_due and not self._defers_samples() else []
         reserved_worker = None
         if queued and not any(task.lost_workers for task in queued):
             next_workers = sorted(self._pool.manager.list_computing(), key=rotation.get_rank)[:1]
@@ -247,6 +255,10 @@ class PoolStep:
         loads_weights = is_preloading or bool(self.shard_count)
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
+    def _defers_samples(self) -> bool:
+        task_s = self._pool.estimator.median_task_duration_s
+        return self._pool.rotation.can_defer_samples(self.step_id.step, task_s)
+
     def _start_repetitions(self) -> None:
         """A sample takes neither a worker that a retry may need, nor one that holds sums."""
         if not (self.auditor.audits or self.requests.pending):
@@ -258,8 +270,12 @@ class PoolStep:
         idle = list(filter(self._pool.manager.is_trusted, idle))
         self.requests.start_repetitions(idle, is_awaited=True)
         self.auditor.start_repetitions(idle, is_awaited=True)
-        has_retry = any(task.lost_workers for task in scheduler.list_queued())
-        idle = [w for w in idle if not (has_retry or scheduler.holds_open_sums(w))]
+        is_deferred, get_works = self._defers_samples(), self._pool.estimator.get_remaining_works
+        if any(is_deferred or task.lost_workers for task in scheduler.list_queued()):
+            return
+        idle = [w for w in idle if not scheduler.holds_open_sums(w)]
+        if is_deferred:
+            idle = [w for w in idle if len(get_works(w.cpu_set)) < w.cpu_set.core_count]
         self.auditor.start_repetitions(idle, is_awaited=False)
         self.requests.start_repetitions(idle, is_awaited=False)
 
@@ -357,6 +373,7 @@ class PoolStep:
         self.auditor.log_delivery(assignment, gradient_indices)
         if not assignment.undelivered:
             self.context.record_event("pool_done", shards=len(assignment.indices))
+            self._delivered_at = self._context.get_time()
             self._pool.hosts.handle_delivered_assignment()
             self._remove_assignment(assignment)
         for total in totals:

@@ -7,12 +7,15 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.transfer.messages import Host
 
 _MAX_HOST_COUNT = 4096
+_IDLE_TASK_COUNT = 1.2
 
 
 class SampleRotation:
     def __init__(self, context: PoolContext) -> None:
         self.was_cancelled = False
         """Whether the latest sample that has ended was cancelled."""
+        self.idle_s = 0.0
+        """The time from the pool's last sum to the end of its latest step with shards."""
         self._context = context
         self._credit_shards: float | None = None
         self._host_times: dict[Host, float] = {}
@@ -22,6 +25,11 @@ class SampleRotation:
     @property
     def is_due(self) -> bool:
         return (self._credit_shards or 0) >= 1
+
+    def can_defer_samples(self, step: int, task_s: float) -> bool:
+        """Return whether a duplicate that begins after the last task is expected to finish."""
+        is_free = not (self.was_cancelled or self._context.overlaps_next_step(step))
+        return is_free and self.idle_s > _IDLE_TASK_COUNT * task_s
 
     def add_shards(self, step: int, shard_count: int) -> None:
         """The first credit depends on `step`, so that restarts of the peer prevent no sample."""
