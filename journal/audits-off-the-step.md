@@ -40,7 +40,7 @@ Seconds of a simulated step, whose shard takes 8 s. Simulated time is determinis
 
 The pool no longer audits its first step, but the leader repeats one task of it, which this table does not include.
 
-Later, samples moved into the time between a pool's last sum and the step's end, if the previous step had enough of it. With 16 s of that, the fourth row is IDLE_FIGURE.
+Later, samples moved into the time between a pool's last sum and the step's end, if the previous step had enough of it. With 16 s of that, the fourth row is 8.1, 8.0, 8.0, and all 9 samples finish.
 The table's steps follow each other at once, and there the fourth row is the price. The verifier had a core of the peer's machine. A duplicate takes one of the pool, and if the shards fill the cores exactly and attempts have no threads, it
 adds a round. A sample of lowest priority would avoid that, and would never test such a pool.
 
