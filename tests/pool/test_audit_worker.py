@@ -3,9 +3,10 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.errors import InputError
-from burstmesh.pool.audits.local_worker import START_TIMEOUT_S
+from burstmesh.pool.audits.local_worker import IDLE_TIMEOUT_S, START_TIMEOUT_S
 from burstmesh.testbed.simulator import engine
 from burstmesh.training.shards import ShardSet
 from tests.pool.test_audits import record_matches
@@ -98,6 +99,8 @@ def test_the_worker_runs_only_while_nothing_else_can_check_the_host(other):
     assert len(list_audit_workers(simulated)) == 1
     if other == "lab":
         simulated.has_other_lab = lambda: True
+        simulated.pool.context.config = replace(simulated.pool.context.config, audit_fraction=0.5)
+        simulated.advance_time(IDLE_TIMEOUT_S)
     else:
         simulated.add_machine(1) if other == "host" else simulated.add_local_workers(1)
     for _ in range(2):
@@ -111,6 +114,17 @@ def test_the_worker_runs_only_while_nothing_else_can_check_the_host(other):
     assert len(list_audit_workers(simulated)) == 1
     simulated.pool.set_active(False)
     simulated.wait_until(lambda: not list_audit_workers(simulated), 10)
+
+
+def test_the_worker_replaces_a_lab_that_does_not_answer(monkeypatch):
+    matches, requests = record_matches(monkeypatch), []
+    simulated = create_pool(2, [2], audit_fraction=1)
+    simulated.has_other_lab = lambda: True
+    simulated.request_repetition = lambda step_id, *_, **__: requests.append(step_id.step) or True
+    for _ in range(3):
+        simulated.run_step()
+    assert set(requests) == {1, 2, 3}
+    assert matches and all(w.is_audit_worker for _, workers in matches for w in workers)
 
 
 @pytest.mark.parametrize("cause", ["memory", "refused", "not ready"])

@@ -274,6 +274,7 @@ class Auditor:
         if audit.remote_deadline is None and not (audit.repetitions or audit.failure):
             distances = {self._runner.find_distance(audit, worker) for worker in audit.producers}
             has_other_host = any(d and d >= Distance.OTHER_MACHINE for d in distances)
+            has_other_host &= not self._pool.manager.audit_launches.is_requested
             if context.model.engine == "native" and (audit.first_mismatch or not has_other_host):
                 task_s = (estimator.median_shard_s or 0) * len(audit.indices)
                 task_s = max(task_s, estimator.median_task_duration_s)

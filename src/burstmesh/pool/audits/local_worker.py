@@ -1,6 +1,7 @@
 """Keeps one worker on the peer's machine while a remote host would otherwise confirm itself."""
 
 import logging
+import math
 from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
@@ -20,6 +21,8 @@ Raises InputError if the peer's machine cannot run a worker.
 
 START_TIMEOUT_S = 120.0
 """Repetitions wait this long for the worker to become ready."""
+IDLE_TIMEOUT_S = 120.0
+"""Beside another lab, the worker ends after this time without a required repetition."""
 
 
 class AuditWorkerLaunches(Launches):
@@ -36,13 +39,18 @@ class AuditWorkerLaunches(Launches):
     ) -> None:
         super().__init__(context, None, disconnect, on_memory_kill)
         self._prepare_launcher = prepare_launcher
-        self._is_needed = self._is_prepared = self._was_ready = False
+        self._has_one_host = self._has_other_lab = self._is_prepared = self._was_ready = False
+        self._required_at = -math.inf
         self._requested_at: float | None = None
         self._is_closed = False
 
     @property
+    def is_requested(self) -> bool:
+        return self._requested_at is not None
+
+    @property
     def is_starting(self) -> bool:
-        return self._requested_at is not None and not (self._was_ready or self.find_error())
+        return self.is_requested and not (self._was_ready or self.find_error())
 
     def find_error(self) -> str | None:
         """Return why the pool lacks the worker that it has requested."""
@@ -56,27 +64,29 @@ class AuditWorkerLaunches(Launches):
 
     def update_need(self, workers: Sequence[Worker], peer_domain: str, has_other_lab: bool) -> None:
         """`workers` are the trusted computing ones. Without any, their host may be restarting."""
+        self._has_other_lab = has_other_lab
         if workers:
             first = workers[0]
-            self._is_needed = not has_other_lab and not any(
+            self._has_one_host = not any(
                 w.memory_domain == peer_domain
                 or is_independent(w, first)
                 or is_independent(first, w)
                 for w in workers
             )
-        if not (self._is_needed and self.is_active):
+        if not self._is_needed():
             self.cancel_request()
 
-    def request_worker(self) -> None:
-        """Call this when a repetition is due. The worker then stays as long as it is needed."""
-        can_launch = self._prepare_launcher and self._is_needed and self.is_active
-        if can_launch and self._requested_at is None:
-            logger.info("launching an audit worker, since no other host or lab can repeat tasks")
+    def request_worker(self, is_required: bool) -> None:
+        """Call this for a repetition that is due, and that no other lab computes."""
+        if is_required:
+            self._required_at = self._context.get_time()
+        if self._prepare_launcher and self._is_needed() and not self.is_requested:
+            logger.info("launching an audit worker, since no other host or lab repeats a task")
             self._requested_at, self.last_error = self._context.get_time(), None
             self._context.runtime.submit("audit_worker", self._try_preparation, self._start_launch)
 
     def cancel_request(self) -> None:
-        if self._requested_at is not None:
+        if self.is_requested:
             self._requested_at, self._is_prepared, self._was_ready = None, False, False
             self.release_workers()
 
@@ -91,6 +101,10 @@ class AuditWorkerLaunches(Launches):
     def close(self) -> None:
         self._is_closed = True
         super().close()
+
+    def _is_needed(self) -> bool:
+        is_required = self._context.get_time() - self._required_at < IDLE_TIMEOUT_S
+        return self.is_active and self._has_one_host and (is_required or not self._has_other_lab)
 
     def _try_preparation(self) -> Launcher | str:
         assert self._prepare_launcher

@@ -155,13 +155,15 @@ class RepetitionRunner:
         attempt = task.role if task else None
         if task:
             task.is_awaited = is_awaited
+        if attempt and attempt.worker.is_audit_worker:
+            self._manager.audit_launches.request_worker(is_awaited)
         if attempt and not (is_awaited and self._estimator.is_impaired(attempt)):
             return
         producers = self.list_unchecked(job)
         if job.repetitions and not (producers or pending):
             return
         if any(self.find_distance(job, w) is not Distance.INDEPENDENT for w in producers):
-            self._manager.audit_launches.request_worker()
+            self._manager.audit_launches.request_worker(is_awaited)
             if self._manager.audit_launches.is_starting:
                 return
         self._has_timed_out |= is_awaited and waited_s > timeout_s
