@@ -169,7 +169,7 @@ class ProcessPool:
     def has_other_lab(self):
         return False
 
-    def request_repetition(self, step_id, shards):
+    def request_repetition(self, step_id, shards, is_required, has_mismatch):
         return False
 
     def handle_pool_canary(self, step, answer, variant):

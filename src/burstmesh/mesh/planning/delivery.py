@@ -135,6 +135,17 @@ def is_assignment_finished(assignment: ShardAssignment, step: int, heartbeat: He
     return is_computed or heartbeat.pool.working_step > step
 
 
+def get_undelivered_share(plan: Plan, assignment: ShardAssignment, peers: Heartbeats) -> float:
+    """Return the share of the chunks whose owners need the sum of `assignment`, and lack it."""
+    missing_count = 0
+    for owner in plan.owners.keys() & peers.keys():
+        heartbeat = peers[owner]
+        mask = plan.owners[owner].mask & ~heartbeat.get_finished_mask(plan.step)
+        received_mask = heartbeat.get_step_report(plan.step).get_received_mask(assignment.shards)
+        missing_count += (mask & ~received_mask).bit_count()
+    return missing_count / max(1, sum(map(len, plan.owners.values())))
+
+
 def list_awaited_senders(plan: Plan, owner: str, report: StepReport) -> tuple[str, ...]:
     """Return the labs whose sums `owner` lacks. Its `report` must have all of its receipts."""
     owned_mask = plan.owners[owner].mask if owner in plan.owners else 0
@@ -195,7 +206,8 @@ def _list_pairs(links: Collection[tuple[str, str]]) -> list[MemberPair]:
 
 def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority: int) -> set[str]:
     """Return few labs that touch all `links` and leave a majority with cores, if there are any."""
-    core_counts = {name: _count_cores([name], peers) for name in peers}
+    pools = {name: heartbeat.pool.capacity for name, heartbeat in peers.items()}
+    core_counts = {name: pool.core_count * bool(pool.worker_count) for name, pool in pools.items()}
 
     def extend_selection(selected: set[str]) -> set[str]:
         others = peers.keys() - selected
@@ -212,9 +224,3 @@ def _select_link_ends(links: Collection[MemberPair], peers: Heartbeats, majority
         return extend_selection(selected | {name}) or extend_selection(selected | other_ends)
 
     return extend_selection(set())
-
-
-def _count_cores(names: Collection[str], peers: Heartbeats) -> int:
-    return sum(
-        peers[n].pool.capacity.core_count for n in names if peers[n].pool.capacity.worker_count
-    )
