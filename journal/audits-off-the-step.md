@@ -27,6 +27,7 @@ Wrong steps in a run, from `python -m benchmarks.faulty_hosts 20 FAULT`: 4 simul
 
 Only the gain for `data-dependent` exceeds the seeds' noise: each sample now tests two hosts instead of one. The canaries are unchanged, and their phase decides the first two rows.
 Before the reserved worker counted as load, those were 0.15 and 0.20, and the last 18.75.
+A later run, with the audit worker and deferred samples, gave 0, 0.05, 1.85, 8.25 and 12.10. The benchmark's pool uses neither, so the difference is not their gain.
 
 Seconds of a simulated step, whose shard takes 8 s. Simulated time is deterministic, so each figure is from one run of 12 steps, or of 4 in the last row.
 

@@ -40,6 +40,7 @@ def test_the_only_host_never_confirms_itself(seed, topology, monkeypatch):
         attempts = simulated.pool.step.scheduler.attempts.values()
         assert all(a.task.is_audit == a.worker.is_audit_worker for a in attempts)
         assert simulated.pool.get_capacity().worker_count == worker_count
+        assert not simulated.pool.get_capacity().has_one_machine
     assert matches and all(w.is_audit_worker for _, workers in matches for w in workers)
     assert simulated.pool.get_status().counters["audit_launch"] == 4
 

@@ -60,7 +60,8 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconciler) -> PoolCapacity:
     estimator = pool.estimator
-    workers = [w for w in pool.manager.list_computing() if not estimator.is_silent(w)]
+    repeating = [w for w in pool.manager.list_repeating() if not estimator.is_silent(w)]
+    workers = [worker for worker in repeating if not worker.is_audit_worker]
     remaining_s: float | None = 0.0
     if (step := steps.get_working()).scheduler.assignments:
         remaining_s = max(step.dispatcher.estimate_remaining_s(), reconciler.flows.peer_link_s)
@@ -72,7 +73,8 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
     has_weights = 2 * len(domains & loaded_domains) > len(domains)
     fields = (len(workers), remaining_s, core_count, throughput, step_count, has_weights)
-    return PoolCapacity(*fields, has_one_machine=len({w.machine_id for w in workers}) == 1)
+    machine_ids = {worker.machine_id for worker in repeating}
+    return PoolCapacity(*fields, has_one_machine=len(machine_ids) == 1)
 
 
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
