@@ -55,6 +55,11 @@ class Repetitions:
         """The latest request, by the pool's id of an open step and the shards."""
         self._last_sample_lab = ""
 
+    def list_computing_labs(self) -> list[str]:
+        """Return the names of the other labs that are reachable and have workers."""
+        reachable = self._neighbors.reachable
+        return sorted(name for name, h in reachable.items() if h.pool.capacity.worker_count)
+
     def request_repetition(
         self, pool_step_id: StepId, shards: ShardSet, is_required: bool, has_mismatch: bool
     ) -> bool:
@@ -63,8 +68,7 @@ class Repetitions:
         With `has_mismatch`, that is not the lab of the previous reply. If no third lab can decide,
         that lab quarantines its host too, which could otherwise be the only one left.
         """
-        reachable = self._neighbors.reachable
-        names = sorted(name for name, h in reachable.items() if h.pool.capacity.worker_count)
+        names = self.list_computing_labs()
         previous = self._audits.get((pool_step_id, shards))
         if has_mismatch and previous and previous.is_answered:
             names = [name for name in names if name != previous.lab_name]

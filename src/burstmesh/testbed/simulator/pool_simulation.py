@@ -247,6 +247,9 @@ class PoolSimulation:
     ) -> bool:
         return False
 
+    def has_other_lab(self) -> bool:
+        return False
+
     def handle_pool_canary(self, step: int, answer: bytes, variant: bytes) -> None:
         pass
 
