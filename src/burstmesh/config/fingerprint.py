@@ -35,7 +35,6 @@ _OMITTED_DEFAULTS = {
     "optimizer.momentum": "0.95",
     "optimizer.ns_steps": "5",
     "optimizer.muon_precision": '"bf16"',
-    "optimizer.adamw_rate_factor": "1.0",
     "optimizer.decay_steps": "null",
     "optimizer.decay_type": "null",
     "optimizer.min_learning_rate": "0.0",

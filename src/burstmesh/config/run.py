@@ -211,8 +211,6 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     It is off because only "bf16" equals PyTorch's rule. Turn it on for pretraining. See
     journal/int8-muon.md.
     """
-    adamw_rate_factor: PositiveFloat = 1.0
-    """Multiplies the rate of the parameters that Muon leaves to AdamW (journal/convergence.md)."""
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)
     eps: PositiveFloat = 1e-8
@@ -253,7 +251,6 @@ class OptimizerChange(Section, frozen=True, kw_only=True, omit_defaults=True):
     gradient_delay: GradientDelay | None = None
     gradient_resolution: GradientResolution | None = None
     muon_precision: MuonPrecision | None = None
-    adamw_rate_factor: PositiveFloat | None = None
 
 
 class ModelChange(Section, frozen=True, kw_only=True, omit_defaults=True):

@@ -173,7 +173,7 @@ def _check_document_masking(run: RunConfig) -> None:
 
 
 def _check_muon_keys(optimizer: OptimizerConfig) -> None:
-    for key in ("momentum", "ns_steps", "muon_precision", "adamw_rate_factor"):
+    for key in ("momentum", "ns_steps", "muon_precision"):
         if optimizer.name != "muon" and getattr(optimizer, key) != getattr(OptimizerConfig(), key):
             raise InputError(f'optimizer.{key} needs optimizer.name = "muon"')
 

@@ -111,10 +111,10 @@ def plan_update(
         clip_factor = -clip_factor
     learning_rate = get_learning_rate(state.run, step)
     beta1, beta2 = run.optimizer.betas
-    adamw_rate = learning_rate * run.optimizer.adamw_rate_factor
+    decay = 1 - learning_rate * run.optimizer.weight_decay
+    step_size = learning_rate / get_bias_correction(beta1, step)
 
-    def create_coefficients(beta1: float, rate: float, bias_correction: float) -> Floats:
-        decay, step_size = 1 - rate * run.optimizer.weight_decay, rate / bias_correction
+    def create_coefficients(beta1: float, step_size: float) -> Floats:
         moments = [beta1, 1 - beta1, beta2, 1 - beta2]
         return np.array([gradient_scale, *moments, decay, step_size, FLUSH_THRESHOLD], np.float32)
 
@@ -127,8 +127,8 @@ def plan_update(
         gradient_norm=gradient_norm,
         gradient_scale=gradient_scale,
         clip_factor=clip_factor,
-        coefficients=create_coefficients(beta1, adamw_rate, get_bias_correction(beta1, step)),
-        muon_coefficients=create_coefficients(run.optimizer.momentum, learning_rate, 1.0),
+        coefficients=create_coefficients(beta1, step_size),
+        muon_coefficients=create_coefficients(run.optimizer.momentum, learning_rate),
         denominator_rule=create_quantum_rule(run, step, clip_factor, get_denominator_eps(run)),
         quantum_rule=create_quantum_rule(run, step, clip_factor, get_quantum_eps(run)),
     )
