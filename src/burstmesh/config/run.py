@@ -208,8 +208,8 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     """With "int8", a direction takes under half the CPU time, has 3 bits a value, and starts before
     the whole gradient has arrived, even in a clipped step.
 
-    It is off because only "bf16" equals PyTorch's rule. Turn it on for pretraining. See
-    journal/int8-muon.md.
+    It is off because only "bf16" equals PyTorch's rule, and one run needed 3.5% more tokens. Turn
+    it on if peers set the pace. See journal/int8-muon.md and journal/convergence.md.
     """
     learning_rate: NonNegativeFloat = 3e-4
     betas: tuple[Beta, Beta] = (0.9, 0.95)

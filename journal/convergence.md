@@ -1,0 +1,47 @@
+# What int8 Muon and other settings cost in tokens
+
+## Problem
+
+A change of arithmetic must save at least twice the share of time that it costs in tokens. All earlier evidence came from at most 4M parameters ([learning.md](learning.md)).
+The aim was two seeds at 21M parameters. **Only one seed ran there, and only for some of the changes,** because the GPU was rarely free and was twice withdrawn during a run.
+
+Every trial has the recipe's arithmetic: int8 products, resolution 16, and the delay after a warm-up of 5%. The rate decays over the last 40%, and a run has 10 tokens a parameter.
+A run of 0.7 times the steps, with its own decay, converts losses to tokens. A seed's trials have the same initial weights and order of data.
+
+| | 21M | 1.1M |
+|---|---|---|
+| Trainer | `benchmarks/learning/pytorch.py`, 107 s a trial on an H200 | The reference trainer, 13 to 17 minutes on a core |
+| Text | 36M tokens of [English](../benchmarks/learning/corpus.py), and 142M of Python packages' sources and headers. A fifth is repeated once | That English, without repetition |
+| Trial | `model=21m,sequences=208,rate=0.004` | `model=1m,steps=1400,sequences=32,rate=0.006` |
+| 1% of the tokens, as a loss | 0.0019 | 0.0034 |
+
+Each trial also has `precision=int8,delay=pipelined`. Neither rate was tuned. `python -m benchmarks.learning.compare journal/convergence/21m.jsonl PLOT.png` prints a table and plots it.
+
+The emulation rounds the weights as the int8 engine does, but not the activations, whose errors average out over a batch. Gaussian noise stands for the gradient's rounding.
+On seven gradients of SmolLM2, its int8 Muon had the kernels' error to within 2% of that error, and its rounding to within 1%. The two do not have the same bits. A test repeats that comparison.
+
+## Results
+
+Held-out losses, and tokens against the first row.
+
+TABLE
+
+![Loss curves at 21M parameters](convergence/21m.png)
+![Loss curves at 1.1M parameters](convergence/1m.png)
+
+## Decisions
+
+- **int8 Muon is in the recipe.** It halves a peer's CPU time, and takes the time from a clipped gradient to its record from 10 s to under 2 ([int8-muon.md](int8-muon.md)).
+  That is over twice 3.5% of any step below 100 s whose pace the peers set.
+- **I had expected no cost at all.** At 21M the gap is steady from step 700 on. One seed cannot tell it from noise, nor the iterations from the rounding.
+  I suspect the iterations, which raise the smallest singular values 186 times, against PyTorch's 484. On SmolLM2's gradients, the cosine to the exact polar factor is 0.947, against 0.969.
+  Four iterations fitted from 0.003 have 0.957, with singular values from 0.76 to 1.24, and five from 0.0015 have 0.997. Neither was trained.
+- **Momentum 0.9 is dropped.** It leads by 0.2 at step 300, and by nothing from step 1,300 on. That explains the 8% which it seemed to save in a shorter run.
+- **AdamW's rate has no key.** Three times the rate saved 5% at 21M, and 3% in one seed with momentum 0.9 at 1.1M, but nothing with 0.95. Commit 538bb206 has the key, with which the small trials ran.
+  A second seed at 21M should decide it.
+- **Resolution 4** stays a choice for slow links.
+
+## Not measured
+
+- At 21M: a second seed, resolution 4, and the estimated clipping factor beyond the 139 clipped steps of 2,000.
+- A delay of 2, 7-bit weights in the backward pass, and a sampled backward pass of the head. The emulation has them as `delay_steps=2`, `backward_bits=7` and `head_threshold=0.001`, which have run only for 60 steps of a tiny model.
