@@ -116,6 +116,7 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
     deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in "abc"))
     directory = deployment.directory / "a"
     revoked, valid = issue_two_credentials(directory, tmp_path)
+    (directory / "hosts.json").write_text("{}")  # A healthy pool writes none.
     a, b, c = (deployment.start_peer(name, worker_count=int(name == "a")) for name in "abc")
     wait_for_progress(a, b, c)
     ledger_key = RevocationCopies(directory).ledger_key
@@ -177,3 +178,18 @@ def test_empty_revocations_without_a_copy_admit_no_credential(deployment, tmp_pa
         a.start()
     wait_for_status(a, bool)
     assert [dial_pool(a, p) for p in (revoked, valid, later)] == [*2 * ["revoked"], "admitted"]
+
+
+def test_lone_member_takes_no_revocations_from_its_stale_ledger(deployment, tmp_path):
+    deployment.run_init(f"--peer=a={reserve_address()}")
+    revoked, valid = issue_two_credentials(directory := deployment.directory / "a", tmp_path)
+    peer = deployment.start_peer("a")
+    wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(directory).hosts)
+    kill_peer(peer)
+    call_command("credential", directory, "--revoke", valid)
+    (path := directory / "revocations.json").write_bytes(b"")
+    remove_boot_files(directory)
+    for option in ("--output", "--revoke"):
+        with pytest.raises(InputError, match="--revoke-all"):
+            call_command("credential", directory, option, revoked)
+    assert not path.read_bytes()
