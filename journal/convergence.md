@@ -24,7 +24,14 @@ On seven gradients of SmolLM2, its int8 Muon had the kernels' error to within 2%
 
 Held-out losses, and tokens against the first row.
 
-TABLE
+| | 21M | 1.1M, seeds 1 and 2 |
+|---|---|---|
+| bf16 Muon | 1.5712 | 2.7330, 2.7154 |
+| **int8 Muon, with 3-bit directions** | 1.5778; **+3.5%** | 2.7124, 2.7049; **-5.8%, -3.0%** |
+| int8, momentum 0.9 | 1.5787; +4.0% | 2.7171, 2.7176; -4.5%, +0.7% |
+| int8, three times the rate for AdamW's parameters | | 2.7155, 2.7072; -5.0%, -2.4% |
+| int8, and both | 1.5686; -1.4% | 2.7065, 2.7101; -7.4%, -1.5% |
+| int8, resolution 4: 6.1 bits a value instead of 8.3 | | 2.7244; -2.5% |
 
 ![Loss curves at 21M parameters](convergence/21m.png)
 ![Loss curves at 1.1M parameters](convergence/1m.png)
@@ -37,7 +44,7 @@ TABLE
   I suspect the iterations, which raise the smallest singular values 186 times, against PyTorch's 484. On SmolLM2's gradients, the cosine to the exact polar factor is 0.947, against 0.969.
   Four iterations fitted from 0.003 have 0.957, with singular values from 0.76 to 1.24, and five from 0.0015 have 0.997. Neither was trained.
 - **Momentum 0.9 is dropped.** It leads by 0.2 at step 300, and by nothing from step 1,300 on. That explains the 8% which it seemed to save in a shorter run.
-- **AdamW's rate has no key.** Three times the rate saved 5% at 21M, and 3% in one seed with momentum 0.9 at 1.1M, but nothing with 0.95. Commit 538bb206 has the key, with which the small trials ran.
+- **AdamW's rate has no key.** With momentum 0.9, three times the rate saved 5% at 21M, and 2 to 3% at 1.1M. With the recipe's 0.95, it cost 1% at 1.1M. Commit 538bb206 has the key, with which the small trials ran.
   A second seed at 21M should decide it.
 - **Resolution 4** stays a choice for slow links.
 
