@@ -96,6 +96,30 @@ Three real peers on three cores of a shared machine, with a tiny model, restored
 
 On one machine the fence is below that measurement's noise.
 
+## Independent check
+
+A model that had not written the fence tried to break it, with tiny models on a loaded machine. Unless a row says otherwise, the peers were three real processes,
+each case ran once, and it ended with `verify` and the checksums of a reference run.
+
+| Case | Result |
+|---|---|
+| `upgrade` of a running mesh of c352daf4: all up; with pilots; a member down that follows later; a rebooted member that staged nothing; a lone member; behind an old relay | 6 of 6 |
+| All stop at one `--until-step`, with pilots; all lose `/dev/shm` while two have voted for an unlogged step of c352daf4 | 2 of 2. The voted record kept its hash, and the fence followed it |
+| 10 reboots of all under load. In 7, some or all were killed again within 30 ms of a write to `log-tail` | No reported step changed |
+| 6 restores of live backups up to 31 steps apart, on two or all members, one with a wiped `data/` | All resumed. A later backup of an abandoned history exited, `verify` named the step, and the error's remedy worked |
+| A member at `--until-step 5` in a cold start at step 30 | The others trained. Its `log` then shows 30 steps, and its `export` gives step 5 |
+| An addition and a removal in the first step after a cold start, and a reboot right after the removal | Resumed |
+| A finished mesh with corrupt, empty and missing tails, a wiped member, and then an extended fork (compared only with its parent) | Resumed. **`verify` called a corrupt tail intact,** which is fixed |
+| A live backup across a change of members | All exited after 60 s, and the named `fork` continued |
+| Two runs of a load driver with its own checker: an upgrade under faults, and finishing and extended runs with a gradient delay. Together 47 reboots, 4 changes of members and 2 forks | No violation |
+| A third, which diverged | It halted. Its fork then waited, as documented, since the driver's operators had withdrawn their common approval before the first step |
+| Simulator: 80 seeds of 3 to 10 members with three power losses of all, right after a commit and again during the start. From 8 members on, the longest logs start late | No exit, stall or violation |
+| Simulator: 200 seeds with up to 4 corrupt records of one member, partly with its snapshots, gradients or tail, and half of them with a reboot of all | The same |
+| Simulator: 8 cold starts with members at their `--until-step` | As with c352daf4. A paused member does not recover while a vote for the next step is pending |
+
+A power loss alone cannot end a late member. A logged slot has a majority's durable votes, every cold quorum includes one of them, and a leader proposes
+what it inherits before a fence. That takes a restore, or more bad disks than are tolerated.
+
 ## Limits
 
 - The cold quorum must stay up for those further seconds.
