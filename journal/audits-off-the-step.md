@@ -27,6 +27,7 @@ Wrong steps in a run, from `python -m benchmarks.faulty_hosts 20 FAULT`: 4 simul
 
 Only the gain for `data-dependent` exceeds the seeds' noise: each sample now tests two hosts instead of one. The canaries are unchanged, and their phase decides the first two rows.
 Before the reserved worker counted as load, those were 0.15 and 0.20, and the last 18.75.
+A later run, with the audit worker and deferred samples, gave 0, 0.05, 1.85, 8.25 and 12.10. The benchmark's pool uses neither, so the difference is not their gain.
 
 Seconds of a simulated step, whose shard takes 8 s. Simulated time is deterministic, so each figure is from one run of 12 steps, or of 4 in the last row.
 
@@ -40,7 +41,8 @@ Seconds of a simulated step, whose shard takes 8 s. Simulated time is determinis
 
 The pool no longer audits its first step, but the leader repeats one task of it, which this table does not include.
 
-The fourth row is the price. The verifier had a core of the peer's machine. A duplicate takes one of the pool, and if the shards fill the cores exactly and attempts have no threads, it
+Later, samples moved into the time between a pool's last sum and the step's end, if the previous step had enough of it. With 16 s of that, the fourth row is 8.1, 8.0, 8.0, and all 9 samples finish.
+The table's steps follow each other at once, and there the fourth row is the price. The verifier had a core of the peer's machine. A duplicate takes one of the pool, and if the shards fill the cores exactly and attempts have no threads, it
 adds a round. A sample of lowest priority would avoid that, and would never test such a pool.
 
 `plan` for the recipe with 16 peers: a peer needs 8.5 GiB instead of 10.0, and its smallest budget is 809 MiB instead of 1.6 GiB. The verifier was 848 MiB of that, and its copy of the weights 655 MiB.
@@ -64,4 +66,6 @@ adds a round. A sample of lowest priority would avoid that, and would never test
 - **Quarantine both hosts after a mismatch with another lab.** One faulty host would then disable every lab with one host that it audits. A second lab decides.
 - **An exact norm for a task of one shard.** That is another pass over the gradient. The estimate from the packed sum is free, so exact norms are computed only where the leader compares them: with masks or the torch engine.
 - **Replicate quarantines.** A return would need an event like a readmission. A lost quarantine is found again, so only exclusions are replicated.
-- **Launch a worker on the peer's machine for a lone member with one remote host.** That is the verifier again, with its memory. The pool logs that the host audits itself, and the operator can start such a worker.
+- **Let a lone member's only host confirm itself, and log that.** It was the first version, and broke the meaning of `audit_fraction = 1`. The audit worker replaced it: a second
+  instance of `Launches` with a limit of one, so it has the ordinary backoff and timeouts. Unlike the verifier, it costs memory only in a pool that needs it.
+- **Fill a sample's additional round with further samples, on credit.** Not built. The cost would equal the share, but at the default fraction such a pool would go 100 steps without a sample.

@@ -33,6 +33,8 @@ class PoolCapacity(msgspec.Struct, frozen=True):
     """Most memory domains have held all chunks of some weights, so they need only deltas."""
     has_plan_error: bool = False
     """The model of the open steps exceeds a memory limit, so the pool refuses every worker."""
+    has_one_machine: bool = False
+    """Its repetitions then run on the machine that they check."""
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,11 +54,14 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The reason for each."""
     suspect_hosts: dict[str, str] = {}
     """Those, and the connected hosts that are unverified (`pool.quarantine`)."""
+    audit_worker_error: str | None = None
+    """Why the peer runs no audit worker, so that the only host confirms its own results."""
 
 
 def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconciler) -> PoolCapacity:
     estimator = pool.estimator
-    workers = [w for w in pool.manager.list_computing() if not estimator.is_silent(w)]
+    repeating = [w for w in pool.manager.list_repeating() if not estimator.is_silent(w)]
+    workers = [worker for worker in repeating if not worker.is_audit_worker]
     remaining_s: float | None = 0.0
     if (step := steps.get_working()).scheduler.assignments:
         remaining_s = max(step.dispatcher.estimate_remaining_s(), reconciler.flows.peer_link_s)
@@ -67,7 +72,9 @@ def estimate_capacity(pool: PoolServices, steps: StepList, reconciler: Reconcile
     domains = {worker.memory_domain for worker in workers}
     loaded_domains = {w.memory_domain for w in pool.manager.ready if w.has_weights}
     has_weights = 2 * len(domains & loaded_domains) > len(domains)
-    return PoolCapacity(len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+    fields = (len(workers), remaining_s, core_count, throughput, step_count, has_weights)
+    machine_ids = {worker.machine_id for worker in repeating}
+    return PoolCapacity(*fields, has_one_machine=len(machine_ids) == 1)
 
 
 def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
@@ -97,7 +104,14 @@ def build_status(pool: PoolServices, steps: StepList) -> PoolStatus:
         excluded_hosts={record.host.name: record.reason for record in records.exclusions},
         quarantined_hosts=quarantined,
         suspect_hosts=dict.fromkeys(unverified, "awaits its first match") | quarantined,
+        audit_worker_error=_find_audit_worker_error(pool),
     )
+
+
+def _find_audit_worker_error(pool: PoolServices) -> str | None:
+    if any(worker.is_audit_worker for worker in pool.manager.list_quarantined()):
+        return "the peer's machine is quarantined"
+    return pool.manager.audit_launches.find_error()
 
 
 def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
@@ -124,7 +138,8 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
         if (audit.failure or audit.terms.is_complete) and (
             reason := step.auditor.find_wait_reason(audit)
         ):
-            progress = "waits for another host"
+            is_starting = manager.audit_launches.is_starting
+            progress = f"waits for {'the audit worker' if is_starting else 'another host'}"
             for task in [r.task for r in audit.repetitions if not r.is_complete]:
                 progress = _describe_task(relays, task) if task else "is in another lab"
             return f"an audit, since {reason}: shard {audit.indices.start} {progress}{cause}"

@@ -274,13 +274,19 @@ class Auditor:
         if audit.remote_deadline is None and not (audit.repetitions or audit.failure):
             distances = {self._runner.find_distance(audit, worker) for worker in audit.producers}
             has_other_host = any(d and d >= Distance.OTHER_MACHINE for d in distances)
+            has_other_host &= not self._pool.manager.audit_launches.is_requested
             if context.model.engine == "native" and (audit.first_mismatch or not has_other_host):
                 task_s = (estimator.median_shard_s or 0) * len(audit.indices)
                 task_s = max(task_s, estimator.median_task_duration_s)
                 audit.remote_deadline = (
                     now + _REMOTE_TIMEOUT_TASK_COUNT * task_s + estimator.timeout_s
                 )
-                if self._pool.listener.request_repetition(self._step.step_id, audit.shards):
+                if self._pool.listener.request_repetition(
+                    self._step.step_id,
+                    audit.shards,
+                    is_required=bool(self.find_wait_reason(audit)),
+                    has_mismatch=bool(audit.first_mismatch),
+                ):
                     audit.repetitions.append(Repetition(None))
         pending = [r for r in audit.repetitions if not (r.task or r.is_complete)]
         if pending and self.find_wait_reason(audit) and now > (audit.remote_deadline or 0):
