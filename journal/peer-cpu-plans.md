@@ -30,6 +30,8 @@ Seed 1, steps 5 to 12, one run each. [Its fit](replay.md) changed in between, so
 | A contributor needs 0.4 of its share | | 27.7 | 5.9 |
 | Repeats avoid slow peers; slow labs lose begun shards; labs leave one at a time | | 29.6 | 5.9 |
 
+The last row precedes the final rules on link estimates.
+
 - **My wrong guess was that the CPU term alone would do.** It removed the one slow peer, and other 4-core peers then came last, often with one shard. An overrun was a
   ratio, so a smaller share raised it: estimates of 15 s became 137 and 289 s. The lab kept one shard, and with it the whole upload and the power to delay the step.
 - The design expected two idle labs. Six are idle, because the replay's 4-core peers move 10 to 20 MB/s during a pass. They return by themselves once their CPU time falls.
@@ -40,6 +42,25 @@ Seed 1, steps 5 to 12, one run each. [Its fit](replay.md) changed in between, so
 The first version moved an owner's chunks whenever it needed twice the median owner's time. When all six links of a test slowed together, their estimates fell a second
 apart, and five owners lost their chunks to the sixth: 43 s a step instead of 26. So nothing moves while data waits on most links. For the same reason an undelivered sum is
 not repeated then: behind four full relays, such repeats made step 1 take 309 s instead of 222.
+
+### Real processes
+
+Eight small labs, of which always one has a quarter of its peer's CPU, or a tenth of its link. Another takes its turn every three steps. The figure is goodput over that
+of a control: 0.88 is ideal, and the aim was 0.79. Four cores of a shared machine; the runs only partly alternated.
+
+| Case | c352daf4 | Now | Runs whose control took over 4.8 s a step, under a load above 100 |
+|---|---|---|---|
+| Slow peer | 0.74 | 0.84, 0.78 | 1.11 before and 0.81 now, which mean nothing |
+| Slow link | 0.56, 0.45 | 0.56, 0.50 | 0.59 now |
+
+"Now" also has the other changes since c352daf4, such as the cheaper data path, so the slow peer's gain is not the planner's alone. **The slow link has gained nothing
+measurable.** Moving only its chunks gave 0.51, and moving its shards too 0.60, in one run each. A turn lasts about 11 s, and the timelines show where they go:
+
+- The collapse is measured after about 4 s, and once after 10 s, since data must wait on three quarters of the links and this model has 13 chunks.
+- Labs that take over shards need another 4 s, partly to load the weights of a step that they had closed.
+- Payloads for chunks that have moved stay in the slow link's queues, so that lab gets the gradient, and its next weights, several seconds late.
+
+Late binding would shorten the second. It can use `find_slow_contributors` as the test for whom to grant nothing, and a lab's `Cycle` as its expected share.
 
 ## Relays
 
@@ -55,6 +76,9 @@ make bench SCENARIO=replay ARGS="--host-divisor 25 --mbit 200 --addresses 4 --di
 | 0% | 221, 86.5 s | 222, 70.4 s | 73.5, 73.9 s |
 | 70% | 148, 56.9 s | 120, 52.7 s | 48.5, 40.8 s |
 | 100% | 91, 31.6 s | 93, 31.6 s | 28.9, 28.9 s |
+
+The runs at 0% and 70% precede the last rules on measured shares. At 0%, one lab still had no shards in step 1 for that reason, and the rule that should
+prevent it has only a unit test.
 
 - The old solver never gave relays less than their direct share. The new one minimizes a norm of all resources' times, in at most 100 iterations and 16 ms, and is within
   1.2% of 3,000 more. With a fixed exponent of 32 it left 18% of the chunks behind relays. It is plain Python, since each NumPy product would wait for the GIL.

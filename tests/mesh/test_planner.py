@@ -279,3 +279,11 @@ def test_chunks_are_divided_again_if_pairs_become_direct_before_any_sum_arrives(
     revised = leader.revise_plan(0.1)
     assert revised.assignments == plan.assignments
     assert len(revised.owners) == (1 if has_sums else 6) and len(leader.plans[2].owners) == 6
+
+
+def test_an_inherited_plan_may_name_an_owner_without_chunks():
+    leader = Leader([8, 8, 8])
+    plan = leader.revise_plan()
+    owners = {"a": plan.owners["a"] | plan.owners["c"], "b": plan.owners["b"], "c": ChunkSet()}
+    leader.plans[1] = msgspec.structs.replace(plan, owners=owners)
+    assert leader.revise_plan(0.1).owners == owners
