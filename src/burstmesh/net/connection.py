@@ -78,6 +78,9 @@ class Connection:
     A `start_` method may be in a batch of kernels, and its `finish_` method follows that batch.
     """
 
+    part_bytes = 1 << 20
+    """The most payload bytes to queue at once."""
+
     def __init__(self, plain_socket: socket.socket, received_data: bytes = b"") -> None:
         self.socket = plain_socket
         self._unsent: list[Buffer] = []
@@ -231,6 +234,8 @@ class TlsConnection(Connection):
     def use_kernels(self) -> None:
         """Call this while nothing is unsent. It does nothing if `ssl` gives no access."""
         self._handle = openssl.find_handle(self._session)
+        if not self._handle:  # `queue_parts` then keeps a part's ciphertext.
+            self.part_bytes = BATCH_BYTES
 
     def retain_record_buffers(self) -> None:
         if self._handle:

@@ -256,7 +256,7 @@ class FrameWriter(_Direction):
         self._finish_write()
         if not (self._head or self._payload or self._take_frames()):
             return False
-        head, part = self._head, self._payload[:TURN_BYTES]
+        head, part = self._head, self._payload[: self._connection.part_bytes]
         self._head, self._payload = b"", self._payload[len(part) :] or NO_BYTES
         self._connection.queue_parts(head, part)
         self._has_written |= head is not KEEPALIVE_FRAME
