@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import select
 import socket
 import threading
@@ -20,6 +21,8 @@ from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
 from tests.support.links import wait_until
 
 PAYLOAD = os.urandom(1 << 20)
+RECORD_ERROR = "BAD_RECORD_MAC|RECORD_LAYER_FAILURE"
+"""`ssl` names the last error, and newer versions of OpenSSL add the second."""
 
 
 def block_event_thread_until(condition):
@@ -152,7 +155,7 @@ async def test_corrupt_record_closes_only_its_link():
     bad_link, good_link = await open_bulk_link(a, b, 1), await open_bulk_link(worker, b, 0)
     bad_link.streams[1].connection.socket.send(b"\x17\x03\x03\x00\x20" + bytes(32))
     await wait_until(lambda: b.closed)
-    assert "BAD_RECORD_MAC" in b.closed[0].close_reason
+    assert re.search(RECORD_ERROR, b.closed[0].close_reason)
     good_link.send(Note(1), PAYLOAD)
     await wait_until(lambda: b.messages)
     assert b.messages == [(Note(1), PAYLOAD)] and len(b.closed) == 1
@@ -195,7 +198,7 @@ async def test_frames_that_were_read_ahead_arrive_before_the_error(is_corrupt):
     poller.register(receiver.connection.socket, select.POLLRDHUP)
     assert poller.poll(60_000)
     received, buffer = b"", memoryview(bytearray(7000))
-    with pytest.raises(OSError, match="BAD_RECORD_MAC" if is_corrupt else "closed by the remote"):
+    with pytest.raises(OSError, match=RECORD_ERROR if is_corrupt else "closed by the remote"):
         while True:
             receiver.connection.start_receive(buffer, 1 << 20)
             received += buffer[: receiver.connection.finish_receive(buffer)]

@@ -234,6 +234,7 @@ class TlsConnection(Connection):
     def use_kernels(self) -> None:
         """Call this while nothing is unsent. It does nothing if `ssl` gives no access."""
         self._handle = openssl.find_handle(self._session)
+        self._receiving[1] = 0  # The BIO's records precede a close, which the socket reports again.
         if not self._handle:  # `queue_parts` then keeps a part's ciphertext.
             self.part_bytes = BATCH_BYTES
 

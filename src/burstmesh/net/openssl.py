@@ -11,7 +11,7 @@ import sys
 from ctypes import c_char_p, c_int, c_long, c_ulong, c_void_p
 from typing import Any
 
-NEWEST_TESTED_PYTHON = (3, 14)
+NEWEST_TESTED_PYTHON = (3, 15)
 """`find_handle` depends on the layout of a private CPython object."""
 FUNCTION_NAMES = """SSL_read SSL_write SSL_want SSL_get_rbio SSL_get_wbio BIO_read BIO_write
     BIO_ctrl ERR_get_error ERR_clear_error"""
