@@ -33,15 +33,15 @@ class MemberRouter:
         self._relay_server = network.relay_server
         self._scaler = StreamScaler(node.neighbors, network)
         self._indirect_ticks: dict[str, int] = {}
-        """For how long each other member has had no direct link."""
+        """For how long each other member has had no link to an open port."""
         self._usable_names: set[str] = set()
         """The members that have an address, and a direct link to this peer."""
         self._relay_names: set[str] = set()
         self._second_dials: dict[str, Link] = {}
         self._received_bytes: Counter[str] = Counter()
         self._silent_ticks: dict[str, int] = {}
-        self._progress: dict[Link, tuple[int, int]] = {}
-        """The bytes that TCP has moved on each link, and the ticks since they last changed."""
+        self._progress: dict[Link, tuple[int, int, int]] = {}
+        """The bytes that TCP has moved on each link, the ticks since they changed, and its age."""
         self._relays.is_relay_needed = self._is_relay_needed
 
     def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
@@ -59,22 +59,21 @@ class MemberRouter:
             self._report_approval()
             members = self._node.membership.pinned_members
             routes = neighbors.get_relay_names()
-            direct_names = set(neighbors.list_names()).difference(routes)
             links = filter(None, map(neighbors.get_link, neighbors.list_names()))
             statistics = {link: link.get_statistics() for link in links}
-            punched_names = {k.remote.name for k, item in statistics.items() if item.is_punched}
+            direct_names = {
+                k.remote.name for k, s in statistics.items() if not (s.relay_name or s.is_punched)
+            }
             increment = not self._node.links.dialer.is_congested
             self._indirect_ticks = {
                 name: 0 if name in direct_names else self._indirect_ticks.get(name, 0) + increment
                 for name in {member.name for member in members} - {neighbors.name}
             }
-            self._usable_names = (direct_names - punched_names) & {
-                m.name for m in members if m.address
-            }
+            self._usable_names = direct_names.intersection(m.name for m in members if m.address)
             # A relay in use stays, since its circuits end with the registration.
             self._relay_names = set(routes.values())
             for name, tick_count in self._indirect_ticks.items():
-                if tick_count >= REROUTE_TICK_COUNT / 2 or name in punched_names:
+                if tick_count >= REROUTE_TICK_COUNT / 2:
                     self._relay_names.update(self._select_relays(name))
             self._dial_second_routes()
             self._detect_silent_relays(routes)
@@ -131,12 +130,16 @@ class MemberRouter:
         previous, self._progress = self._progress, {}
         for link, item in statistics.items():
             byte_count = item.acknowledged_bytes + (item.arrived_bytes or item.received_bytes)
-            previous_count, tick_count = previous.get(link, (0, 0))
-            self._progress[link] = byte_count, (tick_count + 1) * (byte_count == previous_count)
+            previous_count, tick_count, age = previous.get(link, (0, 0, 0))
+            tick_count = (tick_count + 1) * (byte_count == previous_count)
+            self._progress[link] = byte_count, tick_count, age + 1
         max_tick_count = self._node.neighbors.timeout_s / self._node.ticker.interval_s
-        broken = [link for link, (_, count) in self._progress.items() if count > max_tick_count]
+        broken = [link for link, (_, count, _) in self._progress.items() if count > max_tick_count]
         closing = [link for link in broken if statistics[link].is_punched]
-        if len(broken) == len(statistics) > 0 and not (
+        # A link that has opened during the silence has a new mapping, and so disproves no restart.
+        silent_ticks = max((self._progress[link][1] for link in broken), default=0)
+        older_count = sum(age >= silent_ticks for _, _, age in self._progress.values())
+        if len(broken) == older_count > 0 and not (
             closing or self._node.membership.own_member.address
         ):
             self._relays.close_registrations()  # Its own NAT has probably restarted.
