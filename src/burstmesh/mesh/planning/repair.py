@@ -195,7 +195,7 @@ def find_slow_owners(
     if not shares.keys() <= set(names):
         return []
     times_s = model.estimate_owner_times_s(shares)
-    if slow_names := _list_outliers({name: times_s[name] for name in shares}, plan, peers):
+    if slow_names := _list_outliers({n: times_s.get(n, 0.0) for n in shares}, plan, peers):
         others = divide_chunks(model, [name for name in names if name not in slow_names])
         if MIN_GAIN_RATIO * model.estimate_transfer_s(others) > max(times_s.values()):
             return []
