@@ -1,6 +1,6 @@
 # Bulk data off the peer's event thread
 
-**Superseded in part:** the threads now call OpenSSL through `ctypes` ([gil-convoy.md](gil-convoy.md)).
+**Superseded in part:** one thread now calls OpenSSL from kernels ([peer-data-path.md](peer-data-path.md)).
 
 ## Problem
 

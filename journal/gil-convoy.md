@@ -1,5 +1,7 @@
 # The peer's threads queue for the GIL
 
+**Superseded in part:** payloads now move without the GIL ([peer-data-path.md](peer-data-path.md)).
+
 ## Problem
 
 On [four real labs](four-labs.md), the slowest peer received its pool's sum 12 to 34 s after the last attempt, and weights reached the hosts late.

@@ -1,5 +1,7 @@
 # Weight deltas
 
+**Superseded in part:** small differences now take a nibble ([peer-data-path.md](peer-data-path.md)).
+
 A host needs 710 MB of bf16 weights for each step of 355m, and its peer's link carries 125 MB/s. Most
 weights change by a few units in the last place, so the peer sends the exact difference to the copy that
 the host already has.
