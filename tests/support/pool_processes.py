@@ -166,7 +166,10 @@ class ProcessPool:
     def handle_pool_quarantine(self, host_names, delivered_steps):
         """A step counts as committed once its sums are delivered."""
 
-    def request_repetition(self, step_id, shards):
+    def has_other_lab(self):
+        return False
+
+    def request_repetition(self, step_id, shards, is_required, has_mismatch):
         return False
 
     def handle_pool_canary(self, step, answer, variant):
