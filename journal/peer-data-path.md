@@ -11,7 +11,7 @@ The peer is real, and so are its host's four processes, whose tasks emit synthet
 peer's own heartbeats and chunks, and runs the real `Consensus`. One member overrides every plan with equal shares. The same files run under
 c352daf4's Python: `python -m benchmarks.peer_load` from this tree. `--model 81m` takes under a minute, but its steps are too short to fill the link.
 
-- **It does not reach the real machines' figures.** c352daf4 takes 5.4 to 7.0 CPU-seconds a GB here, not 12.7, and falls to 30 MB/s with 55% stolen, not to 15.
+- **It does not reach the real machines' figures.** c352daf4 takes 4.6 to 7.0 CPU-seconds a GB here, not 12.7, and falls to 30 MB/s with 55% stolen, not to 15.
   It has no tunnel and no delay in TCP, and wake-ups are cheaper here. The thread that stands for 200 workers holds the GIL, but its CPU time is not counted.
 - Stolen time is a real-time loop with slices of 3 ms. Unlike a hypervisor's, the scheduler sees it.
 - `clip_norm` is tiny, since an unclipped step computes Muon's directions early. With `muon_precision = "int8"` they are always early. So the rate counts every
@@ -37,7 +37,22 @@ times as long as it runs, since every hand-off wakes a thread on a core that may
 
 ## Result
 
-RESULT
+341M with the default Muon on four cores, alternately, with `--steps 2 --warmup-steps 2`. Every run ended with the same checksum. In the first run after the
+changes, other tests shared the cores.
+
+| | c352daf4 | After | Target |
+|---|---|---|---|
+| CPU s a GB | 5.0, 5.3, 4.6 | 4.5, 4.2, 4.6 | 5 |
+| MB/s during a pass | 83, 76, 84 | 99, 104, 99 | 115: **missed** |
+| The same with 55% stolen, in one earlier pair | 30 | 45 | 70: **missed** |
+| Step, s | 14.7, 15.1, 13.5 | 18.2, 11.2, 11.6 | |
+| From the gradient to the record, s | 11.2, 11.6, 10.3 | 18.0, 11.0, 11.4 | |
+| CPU s a step | 44, 46, 41 | 43, 41, 42 | |
+| Peak memory, GB | 8.7, 8.7, 8.6 | 8.2, 7.8, 7.7 | 12 |
+
+That earlier pair also ran without stolen time: 5.4 CPU-seconds a GB and 76 MB/s before, and 5.6 and 99 after. **So the gain is in the rate, and the CPU time fell by
+only about a tenth.** The link carries at most 125 MB/s, and idles for about 0.3 s between two steps. With `muon_precision = "int8"`, one run before the last changes
+took 29.7 CPU-seconds a step, received 106 MB/s, and had its record 2.2 s after the gradient. With `--peer-mbit 0` it received 139 MB/s, and used 3.7 cores.
 
 ## Changes
 
@@ -45,7 +60,7 @@ RESULT
 |---|---|
 | Two kernels move up to 1 MiB through OpenSSL without the GIL. One thread with its own `epoll` runs those of all ready streams in one batch | 81M: 72 to 80 MB/s, and with 55% stolen 33 to 41, in one run each. Their share of the GIL's samples, without the stand-in, fell from 56% to 23% |
 | A stream with a backlog reads 2 MiB ahead | One stream into a process whose other thread runs Python: 2.7, 3.2 and 3.9 s a GB, against 8.2, 7.9 and 5.6 without, and 3.6, 4.4 and 4.3 at c352daf4. No clear gain in `peer-load` |
-| Deltas as nibbles, and a Zstandard context for each thread | The `deltas` threads take 1.2 s a step instead of 2.1. See below |
+| Deltas as nibbles, and a Zstandard context for each thread | The `deltas` threads take 1.1 s a step instead of 1.9, and `all_reduce` and `coding`, with the last row, 1.3 instead of 2.0. See below |
 | Muon's long batches run on temporary threads with a niceness of 10 | See below |
 | One batch joins the planes of all addends, or joins and hashes a finished chunk | By count, 1,450 releases of the GIL fewer in a step. Not timed by itself |
 
@@ -111,7 +126,7 @@ The first row counts the rate from a pass's start, and the others as described a
 all that wait for it. A thread cannot regain its priority, so only the work without the GIL moves to another one.
 
 **The price:** other busy processes in the peer's scheduling group now also precede Muon. At a load of over 100 on shared cores, a pass of 81M took 5.5 to 7.9 s instead
-of about 3; the share of that which the priority caused was not measured. `SCHED_IDLE` or 19 would almost stop it.
+of about 3, and one of 341M 18 s instead of 11. The share of that which the priority caused was not measured. `SCHED_IDLE` or 19 would almost stop it.
 
 ### Without a gain
 
