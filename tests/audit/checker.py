@@ -114,9 +114,15 @@ def find_violations(events: list[dict]) -> Iterator[str]:
 
 
 def find_false_exclusions(events: list[dict]) -> Iterator[str]:
-    """Only a machine whose bits the driver flips may be found faulty, or the host "faulty"."""
+    """Only a machine whose bits the driver flips may be found faulty, or the host "faulty".
+
+    A mismatch also quarantines a healthy host, but only in a history with such a machine.
+    """
     is_suspect = {"faulty": True}
+    has_faulty_machine = any(e["kind"] == "suspect" or e.get("name") == "faulty" for e in events)
     for event in events:
+        if "quarantining host" in event.get("line", "") and not has_faulty_machine:
+            yield f"at {event['time']} s: a healthy host was quarantined: {event}"
         if event["kind"] == "suspect":
             is_suspect[event["name"]] = event["is_suspect"]
         match = EXCLUSION.search(event.get("line", ""))

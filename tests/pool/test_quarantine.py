@@ -115,3 +115,18 @@ def test_the_peers_machine_stays_quarantined_for_later_workers():
     simulated.run_step()
     assert simulated.counters["quarantine"] == 1
     assert simulated.get_excluded_hosts() == [machine.name]
+
+
+def test_a_task_without_targets_verifies_no_host():
+    """Its gradient is zero, so it matches even on a host that doubles every value."""
+    simulated = PilotPool(1, [1, 1])
+    model, workers = simulated.scaled_model, list(simulated.pool.manager.ready)
+    simulated.pool.hosts.require_verification(workers)
+    compute_sum = model.compute_sum
+    model.compute_sum = lambda *arguments: 0 * compute_sum(*arguments)
+    simulated.run_step()
+    assert simulated.counters["audit_match"]
+    assert len(simulated.pool.get_status().suspect_hosts) == 2
+    del model.compute_sum
+    simulated.run_step()
+    assert not simulated.pool.get_status().suspect_hosts

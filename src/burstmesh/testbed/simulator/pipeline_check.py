@@ -74,7 +74,9 @@ class _Mesh(NamedTuple):
     records: tuple[_Record, ...] = ()
     sums: frozenset[_Sum] = frozenset()
     delivered_steps: frozenset[int] = frozenset()
-    """Those with a term of the faulty host."""
+    """Those with a term of the faulty host, as far as its peer's process knows."""
+    forgotten_steps: frozenset[int] = frozenset()
+    """Those that the previous process has delivered. No quarantine retracts them."""
 
     def replace_member(self, index: int, member: _Member) -> "_Mesh":
         return self._replace(members=(*self.members[:index], member, *self.members[index + 1 :]))
@@ -179,7 +181,9 @@ class PipelineChecker:
             if event == "restart":
                 member = mesh.members[0]
                 member = _Member(self._get_restored(member.checksum), member.is_amended)
-                mesh = mesh.replace_member(0, member)
+                mesh = mesh.replace_member(0, member)._replace(
+                    delivered_steps=frozenset(), forgotten_steps=mesh.delivered_steps
+                )
             yield event, self._retract_sums(mesh) if event == "quarantine" else mesh
 
     def _has_happened(self, mesh: _Mesh, event: Event) -> bool:
@@ -198,12 +202,16 @@ class PipelineChecker:
 
     def _choose_record(self, mesh: _Mesh, record: _Record) -> _Mesh:
         records, step = (*mesh.records, record), len(mesh.records) + 1
-        if self._has_happened(mesh, "quarantine") and any(s.is_faulty for s in record.sums):
+        is_retracted = self._has_happened(mesh, "quarantine") and step not in mesh.forgotten_steps
+        if is_retracted and any(s.is_faulty for s in record.sums):
             raise ViolationError("P2", f"step {step} has a term of a quarantined host")
         self._get_history(records)
         sums = frozenset(s for s in mesh.sums if s.step_id.step > step)
         return mesh._replace(
-            records=records, sums=sums, delivered_steps=mesh.delivered_steps - {step}
+            records=records,
+            sums=sums,
+            delivered_steps=mesh.delivered_steps - {step},
+            forgotten_steps=mesh.forgotten_steps - {step},
         )
 
     def _check_history(self, records: tuple[_Record, ...]) -> VersionHistory:
