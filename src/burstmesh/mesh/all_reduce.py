@@ -29,7 +29,6 @@ from burstmesh.mesh.messages import (
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
-from burstmesh.mesh.planning.rate_estimate import MergeTimer
 from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
@@ -89,7 +88,6 @@ class AllReduce:
         epoch: int,
         jobs: PriorityJobs,
         coding_jobs: PriorityJobs,
-        merge_timer: MergeTimer,
         has_backlog: Callable[[str], bool],
         is_collecting_earlier_sum: Callable[[str], bool],
         on_finished: Callable[["AllReduce", int, Buffer], None],
@@ -119,7 +117,6 @@ class AllReduce:
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
         self._is_closed = False
-        self._merge_timer = merge_timer
         self._has_backlog = has_backlog
         self._is_collecting_earlier_sum = is_collecting_earlier_sum
         self._first_weights: tuple[str, bytes] | None = None
@@ -296,8 +293,6 @@ class AllReduce:
             return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
 
         def finish_merge(result: tuple[bytes, Buffer] | list[ShardRange]) -> None:
-            byte_count = sum(len(term.pool_sum.packed) for term in terms)
-            self._merge_timer.finish_merge(byte_count, self._runtime.get_time())
             if self._is_closed:
                 return
             if isinstance(result, tuple):
@@ -311,7 +306,6 @@ class AllReduce:
                     self._drop_claim(index, addends.pop(shards).sender)
 
         self._claimed_mask |= 1 << index
-        self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((step,), merge_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
@@ -327,7 +321,6 @@ class AllReduce:
             return None
 
         def finish_check(packed: Buffer | None) -> None:
-            self._merge_timer.finish_merge(len(payload), self._runtime.get_time())
             if self._is_closed:
                 return
             if packed is not None:
@@ -336,7 +329,6 @@ class AllReduce:
                 self._drop_claim(message.gradient_index, sender)
 
         self._claimed_mask |= 1 << message.gradient_index
-        self._merge_timer.start_merge(self._runtime.get_time())
         self._jobs.submit_job((self.step_id.step,), decode_intact_chunk, finish_check)
 
     def _gather_chunk(
