@@ -8,6 +8,7 @@ import pytest
 from burstmesh.mesh import outliers
 from burstmesh.mesh.gross_errors import OTHER_LAB_TIMEOUT_S
 from burstmesh.mesh.outliers import OutlierDetector
+from burstmesh.pool.status import PoolCapacity
 from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.support.faulty_hosts import flip_low_bit
 from tests.support.faulty_lab import FaultyLab
@@ -187,3 +188,16 @@ def test_a_labs_only_host_confirms_a_real_outlier_if_the_other_lab_never_replies
     monkeypatch.setattr(lab.others[0].pool, "repeat_shards", lambda *_: None)
     lab.wait_until(lambda: lab.peer.committed_step >= lab.step)
     assert lab.world.counters["repetition"] > 2 and not lab.world.counters["retraction"]
+
+
+def test_a_real_outlier_does_not_wait_for_a_lab_that_has_stopped(monkeypatch):
+    lab = FaultyLab(3, is_leader=True, is_healthy=True, host_count=1)
+    monkeypatch.setattr(outliers, "OUTLIER_FACTOR", 0.0)
+    stopped, voter = lab.others
+    monkeypatch.setattr(voter.pool, "get_capacity", lambda: PoolCapacity(0))
+    lab.wait_until(lambda: lab.peer.committed_step > lab.step)
+    stopped.stop()
+    expected_step = lab.peer.committed_step + 2
+    assert lab.world.run_until(
+        lambda: lab.peer.committed_step >= expected_step, OTHER_LAB_TIMEOUT_S / 2
+    )

@@ -102,7 +102,8 @@ class GrossErrorGate:
             raise ProtocolError(f"a repetition has {len(reply.result)} gradient chunks")
         tasks = [t for t, c in checks.items() if t.shards == key.shards and sender in c.asked_names]
         is_early = self._runtime.get_time() - self._started_at < OTHER_LAB_TIMEOUT_S
-        if reply.has_one_machine and is_early and self._computing_names - {sender}:
+        other_names = (self._computing_names & self._count_workers().keys()) - {sender}
+        if reply.has_one_machine and is_early and other_names:
             # The repeated request brings this reply again.
             tasks = [task for task in tasks if task.lab_name != sender]
         for task in tasks:
