@@ -348,3 +348,23 @@ A model that had not written these changes compared them with commit c352daf4.
 | peer/test_relays.py, and three tests of peer/test_joining.py | They set `hole_punching = false` | As strict: no assertion changed, and on loopback their links would not stay relayed. test_hole_punching.py kills a relay with the default setting |
 | `test_stopped_labs_check_their_links_together` | It expects a punched link instead of a relayed one | Looser: no test had a stopped lab's `doctor` report a relayed link. It now has both cases, and passes |
 | `test_relays_and_slow_peers_lengthen_the_step` | It adds `--relayed=6`, since `plan` now assumes punched links | As strict: the same six labs are relayed, with the same factor. It also requires that punched links cost nothing |
+
+## Tests that quarantine and the gate replaced
+
+A model that had written none of these changes read the diff of each changed test since commit c352daf4, and compared the deleted tests' names and promises with the new ones.
+It found no changed seed, and no longer timeout.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_other_labs_compute_the_samples_of_a_lab_with_one_host` | New | **Asserted nothing** about self-confirmation: it read the world's counter, and only pools count that. With the right one it **failed** under `gradient_delay`: [fixed](bugs/only-host-confirms-itself.md) |
+| The pipeline model check | Its peer remembered its deliveries after a restart | Unsound, since a real peer forgets them. It forgets them again, and only those steps are exempt, as in the fault model |
+| `test_sums_from_wrongly_converted_weights_do_not_commit` | A log line instead of the status | Looser; that no step commits was still asserted. The status must now name the digest or the missing peer at 20 instants |
+| The promise check | It reported only exclusions of healthy hosts | Looser. A quarantine in a history without a faulty machine is a violation too |
+| test_tasks_without_targets.py | Deleted | That such a task verifies no host had no test. Restored in test_quarantine.py, and passes |
+| test_cross_check.py | Rewritten | A tie of canary answers only alerts, by design. Its stall of 150 s is now tested for weights. The status is read once, and the row above covers the rest |
+| test_integrity.py | A faulty reducer's senders may be quarantined too, and one corrupt transfer excludes nobody | Looser by design. Every sum is still compared |
+| test_negated_gradients.py, test_faulty_processes.py, `test_samples_continue_after_the_context_length_has_grown` | They got further hosts or workers | Looser: they avoid the pool with one remote host, which the verifier had covered |
+| test_domains.py | One more step before the exclusion | As strict: an exclusion needs a second mismatch, and both steps' sums are compared |
+| test_term_norms.py | The limits moved to mesh/test_outliers.py | As strict for one wrong shard or sum. A sixfold error of a long answer is no longer an outlier |
+| Retractions across a restart; held-out tasks; errors between CPU types | Deleted | The promises are withdrawn, and the docs state each limit |
+| test_root_commands.py, test_readmit.py, test_memory_budget.py, test_restored_exclusion.py | Renamed fields | As strict |
