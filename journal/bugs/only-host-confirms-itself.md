@@ -26,6 +26,7 @@ so a real outlier in the step of a lab's death stopped the majority.
 | Frequent real outliers; peers killed or paused while the gate waits; `audit_fraction = 0.01` | 247 | 8 |
 | The same with `audit_fraction = 1`, with one computing lab, with the torch engine, and with a custom model | 249, 267, 110 and 60 | 7, 6, 5 and 3 |
 | A lone member whose only worker is killed while the gate waits | 169 | 7 |
+| Workers that are killed every 1 to 3 s: three labs at `audit_fraction = 0`, and a lone member | 359 and 376 | 15 each |
 
 The gate stopped a loss of 26 times the others', one wrong shard of 48, and the first task of an idle lab. Of three hosts at `audit_fraction = 1`, the faulty one was excluded, the healthy one
 returned, and `readmit` worked.

@@ -218,6 +218,8 @@ class Mesh:
         """Send signal `number`, and wait until the process and its descendants have ended."""
         process, sent_at = self.processes.pop(name), time.monotonic()
         pids = [process.pid, *list_descendants(process.pid)]
+        if number == signal.SIGKILL:  # The remover of the state cache then waits for a restart.
+            pids = [p for p in pids if "rm -rf" not in read_process_file(p, "cmdline")]
         is_initialized = "socket" in " ".join(list_descriptor_targets(process.pid))
         with contextlib.suppress(ProcessLookupError):
             (os.killpg if number == signal.SIGINT else os.kill)(process.pid, number)
