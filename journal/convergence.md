@@ -31,7 +31,9 @@ Held-out losses, and tokens against the first row.
 | int8, momentum 0.9 | 1.5787; +4.0% | 2.7171, 2.7176; -4.5%, +0.7% |
 | int8, three times the rate for AdamW's parameters | | 2.7155, 2.7072; -5.0%, -2.4% |
 | int8, and both | 1.5686; -1.4% | 2.7065, 2.7101; -7.4%, -1.5% |
-| int8, resolution 4: 6.1 bits a value instead of 8.3 | | 2.7244; -2.5% |
+| int8, resolution 4: 6.1 bits a value instead of 8.3 | | 2.7244, 2.7220; -2.5%, +2.0% |
+| Every step clipped, with `clip_norm=0.03`: bf16 | | 2.7254; -2.2% |
+| The same in int8, which estimates the clipping factor | | 2.7160; -4.8% |
 
 ![Loss curves at 21M parameters](convergence/21m.png)
 ![Loss curves at 1.1M parameters](convergence/1m.png)
@@ -46,7 +48,7 @@ Held-out losses, and tokens against the first row.
 - **Momentum 0.9 is dropped.** It leads by 0.2 at step 300, and by nothing from step 1,300 on. That explains the 8% which it seemed to save in a shorter run.
 - **AdamW's rate has no key.** With momentum 0.9, three times the rate saved 5% at 21M, and 2 to 3% at 1.1M. With the recipe's 0.95, it cost 1% at 1.1M. Commit 538bb206 has the key, with which the small trials ran.
   A second seed at 21M should decide it.
-- **Resolution 4** stays a choice for slow links.
+- **Resolution 4** cost 3.6% and 5.1% at 1.1M, so it stays a choice for slow links. `plan` assumes 5%.
 
 ## Not measured
 
