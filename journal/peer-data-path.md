@@ -16,6 +16,8 @@ c352daf4's Python: `python -m benchmarks.peer_load` from this tree. `--model 81m
 - Stolen time is a real-time loop with slices of 3 ms. Unlike a hypervisor's, the scheduler sees it.
 - `clip_norm` is tiny, since an unclipped step computes Muon's directions early. With `muon_precision = "int8"` they are always early. So the rate counts every
   100 ms in which an optimizer thread is runnable and a gradient is arriving.
+- A peer that is slow enough resigns as the leader, and no synthetic member takes over. That cost 20 s in the last run with 55% stolen, whose figures for a step
+  are therefore void. It received 43 MB/s during a pass. Look for "the election of a leader" in `peer-0.log`.
 - Other work kept the machine at a load of 40 to 130. Equal runs differ by 20% in CPU time.
 
 ## Profile at c352daf4
