@@ -13,6 +13,7 @@ DEFAULTS = {
     "precision": "int8",
     "pipelined": True,
     "recipe": {"learning_rate": 2e-3, "warmup_steps": 150, "schedule": "wsd", "decay_steps": 400},
+    "optimizer": ["muon_precision=int8"],
     "labs": 16,
     "hosts_per_lab": [1],
     "workers_per_host": 13,
