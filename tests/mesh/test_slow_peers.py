@@ -159,3 +159,22 @@ def test_plans_use_direct_pairs_and_drop_no_busy_relay(direct_share, max_gradien
     assert all(all(mesh.count_shards(step)) for step in mesh.plans)
     assert mean(durations_s[2:]) < max_gradients * 3.5 / 0.2
     assert (len(mesh.plans[4].owners) > 4) == (direct_share > 0)
+
+
+@pytest.mark.parametrize("slowdown", [{"link_share": 0.1}, {"peer_core_count": 0.5}], ids=str)
+def test_a_slow_lab_finishes_the_step_if_the_others_lose_their_workers(slowdown, caplog):
+    caplog.set_level("INFO")
+    mesh = create_mesh([Lab(peer_core_count=8) for _ in range(4)])
+    mesh.run_steps(3)
+    leader = next(peer for peer in mesh.peers if peer.node.consensus.is_leader)
+    peer = next(peer for peer in mesh.peers if peer is not leader)
+    assert mesh.world.run_until(lambda: (4, peer.name) in [row[:2] for row in mesh.started], 10)
+    vars(peer.lab).update(slowdown)
+    others = [other for other in mesh.peers if other is not peer]
+    get_peers = leader.node.get_peers
+    assert mesh.world.run_until(lambda: all(get_peers()[p.name].pool.computed for p in others), 100)
+    for other in others:
+        other.lab.worker_count = 0
+    assert mesh.world.run_until(lambda: mesh.step == 4, 300)
+    assert f"step 4: reassigning the shards of {peer.name}" in caplog.text
+    assert mesh.plans[4].count_shards(peer.name) == 128

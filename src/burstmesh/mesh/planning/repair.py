@@ -180,10 +180,18 @@ class StepRepair:
 def find_slow_contributors(
     plan: Plan, peers: Heartbeats, model: StepModel, step_s: float
 ) -> set[str]:
-    """Return the labs that have become too slow for `step_s`, and would need over half of it."""
+    """Return the labs that have become too slow for `step_s`, and would need over half of it.
+
+    A repeat does not count: it was chosen despite that, and no other lab may have workers.
+    """
     times_s = {name: model.estimate_min_step_s(name) for name in peers}
     names = [name for name in _list_outliers(times_s, plan, peers) if times_s[name] > step_s]
-    own = [a for a in plan.assignments if a.name in names and not a.is_probe]
+    planned = [a for a in plan.assignments if not a.is_probe]
+    own = [
+        a
+        for index, a in enumerate(planned)
+        if a.name in names and not any(is_overlapping(a.shards, b.shards) for b in planned[:index])
+    ]
     late = [a for a in own if 2 * get_undelivered_share(plan, a, peers) * times_s[a.name] > step_s]
     is_minority = 2 * sum(a.shard_count for a in late) < model.workload.shard_count
     return {a.name for a in late if is_minority}
