@@ -381,3 +381,20 @@ A model that had not written the [fence](log-slots-and-fence.md) checked these.
 | `test_mesh_decides_the_steps_whose_records_the_longest_log_has_lost` | The member with the gap now exits, and checksums replace the checker's comparison of hashes | Weaker, since the product is: c352daf4 kept that member. The manual states it, and the test now also requires that the error's remedy works |
 | `test_sums_from_wrongly_converted_weights_do_not_commit` | With a second digest, it no longer checked the other member's status | No wrong step may commit, as before. The status is asserted again, and may name the missing peer or its digest |
 | `test_start_without_a_majority_leaves_the_files_that_the_earlier_release_reads`, deleted; `test_start_raises_the_format` | A first start raises the format at once | A promise was withdrawn, and the changelog says so: after a trial start, only a backup returns to the earlier release. c352daf4 refuses the directory with status 2 and names both formats |
+
+## Tests that changed with the peer's CPU in plans
+
+A model that had not written [these changes](peer-cpu-plans.md), or those of the last three rows, compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_the_pool_gets_a_version_during_its_evaluation` | The planner does not see its 1000-fold slowdown | As strict: no assertion changed, and the slowdown only holds the evaluation open |
+| `test_two_open_steps_hide_a_moderate_overrun` | An overrun of 1.5 with 1,024 shards, instead of 1.9 with 512 | Looser, in both values. It now has 1.5 with 512 and 1.9 with 1,024. At the old values the lab keeps 93 of 128 shards, since an overrun is a latency |
+| `test_links_that_show_a_common_slowdown_at_different_times_count_as_equal` | Deleted with the sustained rate | `test_a_slowdown_of_all_links_drops_no_lab` is unchanged and keeps the shards. It does not require equal chunks |
+| test_solver.py, CPU cases | Core counts replace merge times; equal shares within 1% | Slightly looser. The slow peer has 3 times the cost for a byte, instead of 4 times that of merging |
+| test_wan_plans.py | The slow peer may own no chunk; a lagging lab's resource is asserted | As strict: the limits are the same, and the old lookup had required one chunk only implicitly |
+| test_rate_estimate.py | A collapse replaces a recent peak at once | The opposite expectation, by design. It pins the tick of both changes, and one slow sample still changes nothing |
+| `test_a_killed_peer_delays_its_step_by_under_half[12.0-True]` | None | Deterministic: 1.422 steps, to the last digit, with six hash seeds on one to six cores. The limit is 1.5 |
+| test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
+| `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
+| net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |

@@ -86,3 +86,25 @@ prevent it has only a unit test.
   for relays, only for the slow peer, so real machines must confirm the fix.
 - A lab with four direct links measured its share of those relays: 4.7 of 25 MB/s on real machines, which cost it its shards. Testing whether the other end was full
   failed, since a relay that sends its first weights has no estimate yet. Shares are also uneven, at 0.55 to 0.7 of the mean. So the rule now counts partners.
+
+## Faults on real processes
+
+A model that had not written the planner ran these once each, with tiny models and `gradient_delay`. Every checksum equals `reference`'s, and no log has a traceback.
+Only the fourth run has the fix of [the stall](bugs/slow-lab-loses-every-repeat.md) that it found in the source. None of them had shown that stall.
+
+| Recorded load | Steps | Peer exits, pauses, cuts, slow links | Worker faults, wipes, changes of members | Violations | Slowest convergence |
+|---|---|---|---|---|---|
+| 3 peers, pilots | 808 | 49, 5, 9, 2 | 2, 5, 4 | 0 | 3.9 s |
+| 5 peers | 678 | 48, 28, 9, 0 | 7, 11, 3 | 0 | 5.2 s |
+| 3 peers, Muon, 4.3M parameters | 57 | 30, 18, 0, 9 | 8, 0, 2 | 0 | 7.7 s |
+| 4 peers, pilots | 659 | 11, 16, 2, 18 | 7, 1, 2 | 0 | 3.1 s |
+
+In three further meshes of three labs, one peer was stopped for 90 of every 100 ms, and later for 3 of every 4 s.
+
+| Labs with workers | Steps | In 40 s at a tenth of its CPU | In the next 20 s |
+|---|---|---|---|
+| Only that one, without the delay | 86 | 13 steps | 20 steps |
+| Only that one | 110 | 16 steps | 24 steps |
+| All three | 238 | 93 steps; its pool finished 2 assignments | 22 steps; its pool finished 9 |
+
+With the fix, 42 simulated meshes with eight random slowdowns, losses of workers and restarts each had no stall and no exception.

@@ -201,15 +201,16 @@ def test_a_peer_with_more_cores_gets_no_more_chunks_while_the_links_are_the_limi
     assert list(division.chunk_shares.values()) == pytest.approx([1 / 8] * 8, rel=0.01)
 
 
+@pytest.mark.parametrize(("slow_overrun", "shard_count"), [(1.5, 512), (1.9, 1024)])
 @pytest.mark.parametrize(("window", "keeps_share"), [(1, False), (2, True)])
-def test_two_open_steps_hide_a_moderate_overrun(window, keeps_share):
+def test_two_open_steps_hide_a_moderate_overrun(window, keeps_share, slow_overrun, shard_count):
     peers = {}
-    for index, overrun in enumerate([1.0, 1.0, 1.0, 1.5]):
+    for index, overrun in enumerate([1.0, 1.0, 1.0, slow_overrun]):
         overruns = Overruns(tuple((step, overrun) for step in range(1, 5)), None, 8.0)
         capacity = Capacity(200, 120, Throughput(2.0, 20.0), overruns, max_open_steps=2)
         peers[f"p{index:02}"] = Heartbeat(pool=PoolReport(capacity=capacity))
-    division, _ = solve_labs(estimate_labs(peers, 5), window=window, shard_count=1024)
-    assert (division.shard_counts["p03"] == 256) == keeps_share
+    division, _ = solve_labs(estimate_labs(peers, 5), window=window, shard_count=shard_count)
+    assert (division.shard_counts["p03"] == shard_count // 4) == keeps_share
 
 
 @pytest.mark.parametrize(("measured_rate", "expected_rate"), [(4.7e6, 25e6), (2e6, 2e6)])
