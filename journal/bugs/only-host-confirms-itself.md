@@ -33,3 +33,5 @@ returned, and `readmit` worked.
 
 - **A late lab's first chunks still commit with a slight error.** No committed chunk exceeded the gate's factor, so that is no gross error. c352daf4 replaced those chunks, and the changelog names the loss.
 - **Samples between labs of one busy worker do finish, but most are cancelled.** At `audit_fraction = 0.2`, the two labs had 4 and 6 matches in 73 steps, and an error of 1% was found after 10 steps.
+- **Open: a healthy lab's only host stays in quarantine after another lab's wrong duplicate,** if no third lab has workers, even once that lab has excluded its faulty host. That made one of two runs of
+  the promise check's `threads` workload fail, since such a lab fails `/health`. Steps went on. Other labs' tasks could supply its 20 matches. The `flip_bits` scenario passed: 84 steps and 38 faults.
