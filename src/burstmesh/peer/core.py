@@ -88,6 +88,9 @@ class PeerCore:
     ) -> bool:
         return self.node.repetitions.request_repetition(step_id, shards, is_required, has_mismatch)
 
+    def has_other_lab(self) -> bool:
+        return bool(self.node.repetitions.list_computing_labs())
+
     def handle_pool_fault(self, description: str) -> None:
         self.node.pool_checks.handle_pool_fault(description)
 

@@ -31,6 +31,9 @@ class PoolListener(Protocol):
     ) -> bool:
         """Ask another lab for `Pool.handle_remote_repetition`. Return False if none can compute."""
 
+    def has_other_lab(self) -> bool:
+        """Return whether `request_repetition` would find a lab."""
+
     def handle_pool_fault(self, description: str) -> None:
         """The peer's machine is faulty. The pool has dropped all work and needs new weights."""
 
