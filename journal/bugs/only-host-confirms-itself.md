@@ -35,3 +35,8 @@ returned, and `readmit` worked.
 - **Samples between labs of one busy worker do finish, but most are cancelled.** At `audit_fraction = 0.2`, the two labs had 4 and 6 matches in 73 steps, and an error of 1% was found after 10 steps.
 - **Open: a healthy lab's only host stays in quarantine after another lab's wrong duplicate,** if no third lab has workers, even once that lab has excluded its faulty host. That made one of two runs of
   the promise check's `threads` workload fail, since such a lab fails `/health`. Steps went on. Other labs' tasks could supply its 20 matches. The `flip_bits` scenario passed: 84 steps and 38 faults.
+
+## After the audit worker
+
+A gross error of the only computing lab's only host had committed too, with a norm of 28.4 instead of 0.28. The worker on the peer's machine stops it, and also a lone member's error
+of 1% at `audit_fraction = 1`. Two more healthy runs (318 and 253 steps) and a third recorded one (423 steps, 85 events) had no violation.
