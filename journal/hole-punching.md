@@ -61,6 +61,22 @@ leaked no descriptors or objects.
 
 Still slow: if a NAT forgets only one stream of a link, that link waits for its timeout of 20 s, as any direct link does. This follows from the code, and was not measured.
 
+It then repeated `benchmarks.cliffs` at commit 35566fc3, where long paths start on BBR. Each case had 4 cores of a machine whose load was 30 to 110,
+and every run equalled the reference. Equal controls differ by up to 28%, so shares above 1 are noise.
+
+| Case | Control, s a step | Disturbed | Share | Ideal |
+|---|---|---|---|---|
+| `nat` | 5.43, 4.26, 4.58 | 4.52, 4.01, 4.70 | 1.20, 1.06, 0.98 | 1 |
+| `symmetric-nats` | 4.35, 4.37 | 6.84, 7.88 | 0.64, 0.56 | 0.61, 0.62 |
+| `loss-1` | 2.11, 2.16, 2.41 | 1.71, 1.89, 2.03 | 1.24, 1.15, 1.19 | 0.99 |
+| `loss-0.1-cubic` | 2.32, 2.21, 2.83 | 2.91, 2.83, 2.81 | **0.80, 0.78,** 1.01 | 1 |
+
+- `loss-0.1-cubic` misses its target of 0.9: its third share comes from a slow control. In that run all six links got more streams, and steps still waited for single chunks.
+- Each control precedes its loss in the same mesh, and `loss-1` was always faster than it. So the controls are probably too slow, and both lossy cases' shares too high.
+- The ideal of `symmetric-nats` grows with its control's step time, so the earlier 0.72 came from a slower control.
+- In one `symmetric-nats` run, the leader reassigned the shards of the other relay during step 1, although that lab was healthy. That relay had just
+  lost its leader, presumably behind its saturated link of 8 Mbit/s. This is not fixed.
+
 ## On separate machines
 
 The question that one machine cannot answer: with the recipe's 341M model, sixteen peers and 200 Mbit/s, do all 66 pairs of the twelve labs without an address
