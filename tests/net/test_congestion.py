@@ -6,7 +6,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 
@@ -34,23 +33,16 @@ def require_bbr():
 
 @pytest.mark.parametrize("is_long_path", [False, True])
 @run_on_loop
-async def test_only_a_long_link_that_loss_limits_uses_bbr(monkeypatch, is_long_path):
+async def test_only_long_paths_use_bbr_whatever_the_other_members_are(monkeypatch, is_long_path):
     require_bbr()
     monkeypatch.setattr(sockets, "_MIN_BBR_RTT_S", 0 if is_long_path else 1000)
     monkeypatch.setattr(sockets, "_MAX_RENO_RTT_S", 1000)
-    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
-    link = await a.connect(b, 3)
-    heartbeat = SimpleNamespace(links=LinkReport(), speed=SpeedReport())
-    neighbors = SimpleNamespace(name="a", reachable={"b": heartbeat}, get_link=lambda _: link)
-    scaler = stream_scaler.StreamScaler(neighbors, None)
-    link.send(Note(0), b"backlog")
-    for is_limited in (False, True):
-        monkeypatch.setattr(stream_scaler, "is_limited_by_loss", Mock(return_value=is_limited))
-        for _ in range(stream_scaler.LIMITED_TICK_COUNT):
-            scaler.handle_tick()
+    relay, a, b = create_nodes("relay", "a", "b")
+    await a.dial_member("b")
+    await a.connect(relay, 1)
+    for link in a.opened + b.opened + relay.opened:
         for stream in link.streams.values():
-            uses_bbr = get_algorithm(stream.connection.socket) == "bbr"
-            assert uses_bbr == (is_limited and is_long_path)
+            assert (get_algorithm(stream.connection.socket) == "bbr") == is_long_path
 
 
 @pytest.mark.parametrize("route", ["direct", "relayed", "punched"])

@@ -190,8 +190,7 @@ class RelayServer:
         Both directions postpone `silence`, since a guest sends nothing during its download.
         """
         loop, unpaused_bytes = asyncio.get_running_loop(), 0
-        sockets.avoid_bbr(destination)
-        sockets.select_bbr(destination)  # Neither end of a circuit can observe this leg's losses.
+        sockets.select_congestion_control(destination)
         while not silence.expired():
             silence.reschedule(loop.time() + SILENCE_TIMEOUT_FACTOR * self._timeout_s)
             max_bytes = YIELD_BYTES if self.has_own_backlog else BUFFER_BYTES

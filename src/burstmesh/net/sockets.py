@@ -214,11 +214,9 @@ def configure_connection(connection: socket.socket) -> None:
 
 
 def avoid_bbr(connection: socket.socket) -> None:
-    """Select loss-based congestion control in place of BBR.
+    """Select loss-based congestion control in place of BBR, which starves single flows of a pool.
 
-    BBR starves single flows of a pool (journal/pool-congestion.md), and a peer's many flows overrun
-    its own link's queue (journal/congestion-control.md). Any user may select Reno, but that is slow
-    on a long path.
+    Any user may select Reno, but that is slow on a long path. See journal/pool-congestion.md.
     """
     option = (socket.IPPROTO_TCP, socket.TCP_CONGESTION)
     names = [b"cubic", b"reno"] if measure_round_trip(connection) < _MAX_RENO_RTT_S else [b"cubic"]
@@ -228,12 +226,15 @@ def avoid_bbr(connection: socket.socket) -> None:
                 connection.setsockopt(*option, name)
 
 
-def select_bbr(connection: socket.socket) -> None:
-    """Select BBR, which random loss does not slow, if the path is long and the user may.
+def select_congestion_control(connection: socket.socket) -> None:
+    """For a connection between labs. See journal/congestion-control.md.
 
-    On a short path, its window is too small for the queue that other flows keep.
+    On a long path, random loss slows CUBIC but not BBR. On a short one, BBR's window is too small
+    for the queue that other flows keep.
     """
-    if _read_tcp_info(connection, _TCP_MIN_RTT_INFO) / 1e6 >= _MIN_BBR_RTT_S:
+    if _read_tcp_info(connection, _TCP_MIN_RTT_INFO) / 1e6 < _MIN_BBR_RTT_S:
+        avoid_bbr(connection)
+    else:
         set_tuning_option(connection, socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
@@ -256,12 +257,6 @@ def is_limited_by_loss(connection: socket.socket) -> bool:
         is_window_full = threshold <= window <= in_flight * 1.5 and not name.startswith(b"bbr")
         return bool(is_window_full and _MIN_BBR_RTT_S * 1e6 < rtt_us < 1.2 * min_rtt_us)
     return False
-
-
-def has_queueing_delay(connection: socket.socket) -> bool:
-    """Return whether the round trip exceeds its minimum by more than delayed ACKs explain."""
-    min_rtt_s = _read_tcp_info(connection, _TCP_MIN_RTT_INFO) / 1e6
-    return measure_round_trip(connection) > 1.5 * min_rtt_s + _MIN_BBR_RTT_S
 
 
 def measure_round_trip(connection: socket.socket) -> float:

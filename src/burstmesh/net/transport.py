@@ -406,7 +406,7 @@ class Transport:
         elif link.remote.role == "worker" and is_member and self.revocations != Revocations():
             link.send_credential_update(self.revocations)
         if link.remote.role == "member" and is_member:
-            sockets.avoid_bbr(connection.socket)
+            sockets.select_congestion_control(connection.socket)
         is_local = sockets.is_local(connection.socket)
         link.add_connection(
             index, connection.remove_encryption() if is_local else connection, certificate

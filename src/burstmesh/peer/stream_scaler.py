@@ -1,21 +1,18 @@
-"""Moves a link that packet loss keeps below its rate to BBR, and otherwise adds streams to it.
-
-See journal/congestion-control.md.
-"""
+"""Adds streams to a link that packet loss keeps below its rate (journal/congestion-control.md)."""
 
 import logging
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary
 
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
-from burstmesh.net.sockets import has_queueing_delay, is_limited_by_loss, select_bbr
+from burstmesh.net.sockets import is_limited_by_loss
 
 logger = logging.getLogger(__name__)
 
 MAX_SCALED_STREAM_COUNT = 16
-LIMITED_TICK_COUNT = 20
-"""A link changes after this many more limited ticks than others, with no queue in between."""
+LIMITED_TICK_COUNT = 5
+"""The streams double when a link has been limited for this many more ticks than it has not."""
 
 
 class StreamScaler:
@@ -24,9 +21,7 @@ class StreamScaler:
     def __init__(self, neighbors: Neighbors, network: MemberNetwork) -> None:
         self._neighbors, self._network = neighbors, network
         self._states: WeakKeyDictionary[SocketLink, tuple[int, int]] = WeakKeyDictionary()
-        """Each link's requested bulk streams, and its limited ticks since its last change."""
-        self._lossy_links: WeakSet[SocketLink] = WeakSet()
-        """Those on which this end has asked for BBR."""
+        """Each link's requested bulk streams, and its limited ticks since that request."""
 
     def handle_tick(self) -> None:
         neighbors, limited_names = self._neighbors, []
@@ -37,18 +32,10 @@ class StreamScaler:
             if link.queued_bytes and sockets and all(map(is_limited_by_loss, sockets)):
                 limited_names.append(name)
             stream_count, tick_count = self._states.get(link, (link.bulk_stream_count, 0))
-            if link.queued_bytes and sockets and all(map(has_queueing_delay, sockets)):
-                tick_count = 0  # Congestion also shrinks windows, and its queue drains at times.
-            elif name in limited_names or neighbors.name in heartbeat.links.loss_limited_names:
+            if name in limited_names or neighbors.name in heartbeat.links.loss_limited_names:
                 tick_count += 1
             elif link.queued_bytes or neighbors.name in heartbeat.speed.backlogged_members:
                 tick_count = max(0, tick_count - 1)
-            if tick_count >= LIMITED_TICK_COUNT and link not in self._lossy_links:
-                logger.info("packet loss: the link to %s uses BBR if that is allowed", name)
-                self._lossy_links.add(link)
-                tick_count = 0
-                for stream in link.streams.values():
-                    select_bbr(stream.connection.socket)
             added_count = min(stream_count, MAX_SCALED_STREAM_COUNT - stream_count)
             if tick_count >= LIMITED_TICK_COUNT and link.is_outbound and added_count > 0:
                 stream_count, tick_count = stream_count + added_count, 0
