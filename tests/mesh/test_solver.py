@@ -222,3 +222,9 @@ def test_a_lab_with_few_direct_links_is_slow_only_far_below_its_share(measured_r
     )
     peers["p15"] = Heartbeat(speed=create_speed(measured_rate), links=links)
     assert estimate_labs(peers, 1)["p15"].downlink == expected_rate
+
+
+def test_an_unmeasured_lab_may_have_relayed_links_to_members_that_are_not_live_yet():
+    peers = dict.fromkeys("abc", Heartbeat(speed=create_speed(25e6)))
+    peers["d"] = Heartbeat(links=LinkReport(live_members=("a",), relay_names={"b": "a", "c": "a"}))
+    assert estimate_labs(peers, 1)["d"].uplink == 25e6

@@ -78,7 +78,8 @@ def _estimate_rates(
     rates |= {name: fastest_rate for name in unmeasured_names if peers[name].speed.is_probed}
     for name, heartbeat in peers.items():
         # With few direct links, a lab may have measured only an uneven share of their other ends.
-        share = 1 - len(heartbeat.links.relay_names) / max(1, len(heartbeat.links.live_members))
+        live_names = heartbeat.links.live_members
+        share = 1 - len(heartbeat.links.relay_names.keys() & live_names) / max(1, len(live_names))
         if share < 1 and share / 2 < rates.get(name, 0.0) / median_rate < 1:
             del rates[name]
     return {name: _remove_noise(rates.get(name), median_rate) for name in reports}
