@@ -47,3 +47,21 @@ Seven labs, five of them behind symmetric NATs, at 60 Mbit/s and 100 ms, in the 
 | With it | 7.4, 7.6 | 2, 0 |
 
 So it shortens steps, and does not by itself keep the leader from taking a busy link for a lost one.
+
+## On a saturated link
+
+[Sixteen labs at 200 Mbit/s](hole-punching.md#on-separate-machines) contradict the choice above. A peer's sixty BBR flows overran the queue of its own link: two sampled
+connections had repeated 17 and 20% of their bytes, and a peer sent 785 MB a step instead of 690.
+
+| Rule | Sixteen labs without loss, s a step | `loss-0.1` | `loss-1` |
+|---|---|---|---|
+| **BBR on every long path** | 30.5 | 1.12 | 1.19, 1.25, 1.16, 1.20 |
+| CUBIC everywhere | 24.9 | 0.80, 0.78, 1.01, with added streams | 0.19 and 0.15, before added streams |
+| CUBIC, and BBR after five ticks in which loss limits the link | Stopped: the one peer examined moved 14 of its 15 links within 70 s, and step 1 took 127 s | 0.56 | 1.06, after a slow control |
+| The same after twenty ticks without a queue in between (commit 3cb5dafc) | 33.5: one peer had moved about half of its links after nine steps | 0.51 | 0.43 |
+
+Each figure is one run. **Wrong guess:** that a shrunken window on a path without a queue shows random loss. A congested queue drains for seconds after its flows have backed off together.
+Choosing for each link gave the worst result, probably because the BBR flows then starve the CUBIC ones on the same uplink; that was not isolated.
+
+BBR stays, since it costs a fifth on a saturated link, and CUBIC up to four fifths on a lossy one. Untried, and the next step: keep BBR, and cap the sum of a peer's pacing rates
+(`SO_MAX_PACING_RATE`) or of its bytes in flight at its measured uplink; or use fewer streams; or let the whole peer change its algorithm at once.

@@ -81,3 +81,23 @@ and every run equalled the reference. Equal controls differ by up to 28%, so sha
 
 The question that one machine cannot answer: with the recipe's 341M model, sixteen peers and 200 Mbit/s, do all 66 pairs of the twelve labs without an address
 connect directly before step 1 ends, and does the step then reach the link's limit? `cooperative --setup nat`, with one host a lab, is the smallest run that shows it.
+
+They do. Each row is one run under the standard faults, on 16 peers and 16 hosts whose cores also ran their network tunnels. The twelve labs had a firewall that drops inbound
+connections, and only the sending side of a link was limited. All but the last row ran on the same machines, in this order. All peers have equal checksums at each step, and
+so do all runs with the int8 Muon; no reference ran. The limit is 23.3 s, for the 582 MB that the median peer receives from the others.
+
+| Source | Congestion control | Step 1, s | Measured steps, s | Mean | Against c352daf4 |
+|---|---|---|---|---|---|
+| c352daf4, relayed | CUBIC | 325 | 64, 72, 53, 47 | 59.0 | 1 |
+| **With audits, plans, the fence and the data path** | **BBR** | **102** | 34, 35, 34, 33, 22, 30, 26, 29 | **30.5** | **1.94** |
+| The same, with commit 3cb5dafc | [Mixed](congestion-control.md#on-a-saturated-link) | 91 | 20, 45, 36, 47, 32, 26, 28 | 33.5 | 1.76 |
+| 8be7e5fb: only punching and the int8 Muon | CUBIC | 112 | 28, 25, 25, 26, 29, 25 | 26.4 | 2.24 |
+| 409419b5, with BBR disabled for this run | CUBIC | 99 | 23, 31, 22, 24, 26, 22, 27, 24 | 24.9 | 2.37 |
+| 8be7e5fb, on other machines | CUBIC | 123 | 29, 21, 22, 22, 26, 25 | 24.2 | |
+
+- The targets of 2.6 times, 1.2 times the limit and 90 s for step 1 are missed. The baseline took 83 s on earlier machines and 59 s on these, where 2.6 times is below the link's limit. It needs fewer bytes.
+- Step 1's first plan came after 22 s, and its exchange then took 63 s, since the sums of the initial weights are far wider than later ones.
+- In the last row, the first three plans were made while some pairs were still relayed. The four relays owned 118 chunks each instead of 50, and one healthy lab had no shards. Plans are
+  now divided again when routes change, and in the second and fifth rows every lab had shards in every step.
+- The run with three symmetric NATs was stopped before its first step, to examine BBR. That figure is not measured.
+- These runs found a `KeyError` in the estimate of a starting lab's link, which no simulation had.

@@ -71,3 +71,37 @@ The same peers with 128 sequences, so that the hosts' limit is 10.6 s. Each row 
 | 64 with 4-core peers, 256 sequences and faster CPUs | 1 Gbit/s | 33, 30, 34, 27, 28 | 30.5 | 20% | About 1 GB |
 
 Behind relays at 200 Mbit/s, step 1 took 282 s, because the leader took the busy relays for lost links.
+
+## After hole punching, the new audits and plans, and the int8 Muon
+
+`cooperative --setup nat`, with one host a lab at 200 Mbit/s. [The runs](hole-punching.md#on-separate-machines) were on other machines than those above, and c352daf4 took 59.0 s on them.
+The full size and the run at 1 Gbit/s have not been repeated.
+
+| Steps 5 to 12 | s a step | Step / limit | How it was counted |
+|---|---|---|---|
+| **Measured** | **30.5** | | 4,300 tokens/s |
+| **Limit: a peer's link to the others** | **23.3** | **1.31** | 582 MB received, at 25 MB/s |
+| Limit: the hosts' cores | 6.0 | 5.1 | Each shard's first finished attempt, over 128 cores |
+
+| Seconds since the median peer began the step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| A host has the weights | 2.7 | 12.3 | 16.2 | 3.9 |
+| A host's last attempt ends | 9.2 | 17.6 | 22.0 | 4.4 |
+| A peer has its pool's sum | 10.1 | 18.5 | 23.8 | 5.4 |
+| A peer has the whole gradient | 60.7 | 68.7 | 72.6 | 4.0 |
+| A peer has the update | 63.1 | 71.5 | 75.5 | 4.1 |
+| A peer has committed | 64.4 | 71.5 | 75.5 | 4.1 |
+
+| Core time until 90% of the hosts have finished a step | Hosts | Peers |
+|---|---|---|
+| Computing: finished attempts; cancelled ones | 31.1%; 0.2% | |
+| Other work of burstmesh | 5.0% | 15.0% |
+| Sending: the kernel and the tunnel | 1.4% | 13.8% |
+| Waiting for a disk | 0.0% | 0.0% |
+| Taken by the hypervisor | 4.5% | 10.9% |
+| Idle | 57.8% | 60.4% |
+| - for the exchange | 45.3% | |
+| - for weights; the update and the vote; anything else | 5.3%; 5.2%; 2.0% | |
+
+Everything waits for the link, of which [BBR's repeated segments](congestion-control.md#on-a-saturated-link) take about a seventh. With CUBIC the step took 24.9 s. The last pool was peer 11's in four
+of eight steps, while the hypervisor took 0.6 to 1.5 of its 4 cores. A peer's process took 23 to 28 CPU-seconds a step, and the update followed the gradient by 2.4 s instead of 8.7.
