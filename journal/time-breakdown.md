@@ -105,3 +105,8 @@ The full size and the run at 1 Gbit/s have not been repeated.
 
 Everything waits for the link, of which [BBR's repeated segments](congestion-control.md#on-a-saturated-link) take about a seventh. With CUBIC the step took 24.9 s. The last pool was peer 11's in four
 of eight steps, while the hypervisor took 0.6 to 1.5 of its 4 cores. A peer's process took 23 to 28 CPU-seconds a step, and the update followed the gradient by 2.4 s instead of 8.7.
+
+## At 1 Gbit/s, before quotas and durable totals
+
+**Question for separate machines:** what bounds the step of `cooperative --setup one-host` at 4d5bafcc, and where does the CPU time of a real 4-core peer go? `peer-load` takes
+under half of the CPU time a GB that real machines took, so it cannot say.
