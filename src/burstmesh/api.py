@@ -27,7 +27,6 @@ from burstmesh.local.mesh import (
     get_first_peer_path,
 )
 from burstmesh.model.reloads import detect_reloads
-from burstmesh.peer.vote_digest import find_digest_directory
 from burstmesh.storage.reader import (
     StepReader,
     StepSummary,
@@ -162,7 +161,7 @@ def fork_directory(
     """Write a new run that continues from the kept `step`, as `burstmesh fork` does."""
     path, target = Path(directory), Path(new_directory)
     members_path = Path(members) if members else None
-    fork_run(path, step, target, name, False, find_digest_directory, members_path)
+    fork_run(path, step, target, name, False, members_path)
 
 
 def _get_run_directory(directory: _PathLike) -> Path:

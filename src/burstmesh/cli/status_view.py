@@ -110,6 +110,8 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
     )
     sent, received = format_size(status.sent_bytes), format_size(status.received_bytes)
     rows["Traffic"] = f"{sent} sent, {received} received"
+    if count := status.approvals.unlogged_count:
+        rows["Decisions"] = f"{count} of this lab's are not logged yet"
     if status.refusals:
         rows["Refused"] = "\n".join(f"{name}: {reason}" for name, reason in status.refusals.items())
     return rows | {"Dashboard": status.metrics_url, "Metrics": f"{status.metrics_url}/metrics"}

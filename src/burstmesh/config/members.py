@@ -5,10 +5,12 @@ import os
 import re
 import ssl
 from collections.abc import Iterable, Sequence, Sized
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from blake3 import blake3
 
 from burstmesh.config.run import UNSTATED_NUMERICS_VERSION, NumericsVersion, Section
 from burstmesh.config.toml import format_toml, load_toml
@@ -75,6 +77,17 @@ def format_address(host: str, port: int) -> str:
 def compact_certificate(certificate: str) -> str:
     """Return the PEM text without white space, which differs between copies of one certificate."""
     return "".join(certificate.split())
+
+
+@lru_cache(maxsize=1024)
+def get_approver_id(member: Member) -> str:
+    """A member whose key has been replaced is another approver."""
+    certificate = compact_certificate(member.certificate)
+    return f"{member.name}/{blake3(certificate.encode()).hexdigest(4)}"
+
+
+def hash_members(members: tuple[Member, ...]) -> bytes:
+    return blake3(msgspec.json.encode(members)).digest()
 
 
 def check_member_name(name: str) -> None:

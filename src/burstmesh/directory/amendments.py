@@ -1,4 +1,4 @@
-"""A directory's committed amendments, and its operator's approval of other ones."""
+"""A directory's committed amendments, and the checks of other ones."""
 
 import contextlib
 import logging
@@ -23,7 +23,6 @@ from burstmesh.config.amendments import (
     remove_digests,
     select_effective,
 )
-from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory, find_ending_list
 from burstmesh.config.corpus_root import CorpusMove
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.loader import load_run_config
@@ -38,15 +37,11 @@ from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.config.settings_checks import find_elapsed_warmup
 from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import Corpus
-from burstmesh.directory.approval_files import (
-    load_all_approvals,
-    load_amendment_approval,
-    save_approval,
-)
-from burstmesh.directory.members import read_membership
+from burstmesh.directory.decisions import open_log, read_decisions, replay_log
 from burstmesh.errors import InputError
+from burstmesh.mesh.decisions.commands import ApproveAmendments
 from burstmesh.storage.log import RecordLog
-from burstmesh.storage.reader import find_data, find_lost_log_end, merge_lone_vote, open_log_view
+from burstmesh.storage.reader import find_data, find_lost_log_end, open_log_view
 from burstmesh.storage.votes import read_stored_vote_state
 
 logger = logging.getLogger(__name__)
@@ -62,38 +57,53 @@ def read_committed_amendments(path: Path, counts_vote: bool = False) -> Committe
 
     So does a discarded record then, since its step is trained again with the same amendments.
     """
-    if not (found := find_data(path)):
+    log = open_log(path)
+    if log is None:
         return CommittedAmendments(0, ())
-    view = open_log_view(path)
-    log = RecordLog(view, found[1].fingerprint, found[1].founding_step)
-    merge_lone_vote(view, log)
-    accepted = read_stored_vote_state(view).accepted_record if counts_vote else None
-    step = log.last_reported_step
-    if accepted and accepted.step > step:
+    accepted = read_stored_vote_state(open_log_view(path)).accepted_record if counts_vote else None
+    if accepted and accepted.step > log.last_reported_step:
         return CommittedAmendments(accepted.step, accepted.amendments)
-    if counts_vote and step > log.head.step:
-        return CommittedAmendments(step, read_reported_amendments(log))
-    return CommittedAmendments(log.head.step, log.read_amendments())
+    return _get_amendments(path, log, counts_discarded=counts_vote)
 
 
-def read_reported_amendments(log: RecordLog) -> Amendments:
-    """Return the list of the last reported step, which a lone member may have to train again."""
-    is_discarded = log.last_reported_step > log.head.step
-    discarded = log.find_reported_amendments(log.last_reported_step) if is_discarded else None
-    return log.read_amendments() if discarded is None else discarded
+def read_reported_amendments(path: Path) -> CommittedAmendments:
+    """Like `read_committed_amendments`, but discarded records count, and votes do not."""
+    log = open_log(path)
+    return _get_amendments(path, log, counts_discarded=True) if log else CommittedAmendments(0, ())
 
 
-def read_amendment_history(path: Path) -> AmendmentHistory:
-    """Discarded steps count. Their list is taken to date from the first of them."""
-    fork_step = _find_fork_step(path)
-    if not (found := find_data(path)):
-        return AmendmentHistory(0, (), {0: ()}, fork_step)
-    log = RecordLog(view := open_log_view(path), found[1].fingerprint, found[1].founding_step)
-    merge_lone_vote(view, log)
-    changes, amendments = log.list_amendment_changes(log.head.step), read_reported_amendments(log)
-    if amendments != log.read_amendments():
-        changes[log.head.step + 1] = amendments
-    return AmendmentHistory(log.last_reported_step, amendments, changes, fork_step)
+def _get_amendments(path: Path, log: RecordLog, counts_discarded: bool) -> CommittedAmendments:
+    step = log.last_reported_step if counts_discarded else log.head.step
+    discarded = log.find_reported_amendments(step) if step > log.head.step else None
+    if discarded is not None:
+        return CommittedAmendments(step, discarded)
+    state = replay_log(path, log)
+    is_later = state.amended_at > (log.head.step, 0)
+    return CommittedAmendments(step, state.amendments if is_later else log.read_amendments())
+
+
+def find_amendment_approval(peer_directory: Path) -> ApproveAmendments | None:
+    """Return this lab's latest one, outstanding or not, unless it has withdrawn that."""
+    approval = read_decisions(peer_directory).find_approval("amendments")
+    return approval if isinstance(approval, ApproveAmendments) else None
+
+
+def find_approved_list(peer_directory: Path) -> Amendments | None:
+    """Return the list of this lab's outstanding approval."""
+    own = read_decisions(peer_directory)
+    approval = own.find_approval("amendments")
+    is_outstanding = approval and own.preview.is_outstanding(approval)
+    return (
+        approval.amendments if is_outstanding and isinstance(approval, ApproveAmendments) else None
+    )
+
+
+def list_proposed_lists(path: Path) -> list[Amendments]:
+    """Return the list of each lab's latest approval. The peer reports unreadable decisions."""
+    with contextlib.suppress(InputError):
+        approvals = read_decisions(path).preview.approvals.values()
+        return [a.amendments or () for a in approvals if isinstance(a, ApproveAmendments)]
+    return []
 
 
 def check_latest_amendments(peer_directory: Path) -> None:
@@ -105,15 +115,6 @@ def check_latest_amendments(peer_directory: Path) -> None:
         )
 
 
-def read_ending_list(path: Path, history: AmendmentHistory) -> Amendments | None:
-    """Return the list that replaces the log's if a majority has revoked the next step."""
-    may_extend = any(a.steps and a.from_step == history.step + 1 for a in history.amendments)
-    if not (may_extend and is_peer_directory(path) and (found := find_data(path))):
-        return None
-    members = read_membership(path)[1]
-    return find_ending_list(found[1].run, history, load_all_approvals(path), members)
-
-
 def is_fork(path: Path) -> bool:
     return _find_fork_step(path) is not None
 
@@ -122,22 +123,6 @@ def _find_fork_step(path: Path) -> int | None:
     founders_path = path / FOUNDERS_FILE_NAME
     fork_point = load_fork_point(founders_path) if founders_path.exists() else None
     return fork_point.step if fork_point else None
-
-
-def save_amendment_approval(
-    path: Path,
-    committed: CommittedAmendments,
-    approved: Amendments,
-    save: Callable[[Path, AmendmentApproval], None] = save_approval,
-) -> None:
-    """Approve that `approved` replaces `committed`.
-
-    A run without amendments gets none, unless it is a fork, whose first step needs an approval.
-    """
-    # `committed` may be that of a vote, which need not be chosen.
-    bases = [committed.amendments, read_committed_amendments(path).amendments]
-    if any(bases) or approved or load_amendment_approval(path) or is_fork(path):
-        save(path, AmendmentApproval.from_lists(committed.step, bases, approved))
 
 
 def prepare_amendments(
@@ -192,9 +177,9 @@ def _check_past(path: Path, committed: Amendments, proposed: Amendments, step: i
 
 def list_unapproved_steps(peer_directory: Path, run: RunConfig) -> list[int]:
     """Return `from_step` of each amendment of `run` that is neither approved here nor committed."""
-    approval = load_amendment_approval(peer_directory)
+    approval = find_amendment_approval(peer_directory)
     known = read_committed_amendments(peer_directory).amendments
-    known += approval.amendments if approval and not approval.is_withdrawn else ()
+    known += (approval and approval.amendments) or ()
     return _list_missing_steps(run.amendments, known)
 
 
@@ -212,10 +197,7 @@ def read_stream_locations(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     run = load_run_source(peer_directory)
     if not (tables := [s for s in list_added_streams(run.amendments) if s.name not in locations]):
         return locations
-    approved = []
-    with contextlib.suppress(InputError):  # The peer reports an invalid approval, and goes on.
-        approvals = load_all_approvals(peer_directory).amendments.values()
-        approved = [a.amendments for a in approvals if not a.is_withdrawn]
+    approved = list_proposed_lists(peer_directory)
     committed = list_added_streams(read_committed_amendments(peer_directory).amendments)
     proposed = [stream for amendments in approved for stream in list_added_streams(amendments)]
     for table in tables:
@@ -253,9 +235,7 @@ def _locate_streams(peer_directory: Path) -> dict[str, tuple[str, ...]]:
     if corpus := load_peer_config(peer_directory).corpus:
         move = CorpusMove(load_run_config(peer_directory / "run.toml"), corpus, peer_directory)
         lists = [read_committed_amendments(peer_directory).amendments]
-        with contextlib.suppress(InputError):
-            approvals = load_all_approvals(peer_directory).amendments.values()
-            lists += [approval.amendments for approval in approvals if not approval.is_withdrawn]
+        lists += list_proposed_lists(peer_directory)
         for stream in chain.from_iterable(map(list_added_streams, lists)):
             locations.setdefault(stream.name, move.relocate_added_files(stream.files))
     return locations
@@ -285,13 +265,12 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
     if not source.is_dir():
         return run
     check_latest_amendments(source)
-    history, approval = read_amendment_history(source), load_amendment_approval(source)
-    if not (history.step or approval):  # A joining lab knows only its run.toml.
-        return run
-    ending_list = read_ending_list(source, history)
-    amendments = history.amendments if ending_list is None else ending_list
-    if history.step in (0, history.fork_step) and approval and approval.is_outstanding(history):
-        amendments = approval.amendments
+    step, amendments = read_reported_amendments(source)
+    approved = find_approved_list(source) if step in (0, _find_fork_step(source)) else None
+    if approved is not None:
+        amendments = approved
+    elif not (step or amendments or find_amendment_approval(source)):
+        return run  # A joining lab knows only its run.toml.
     if steps := _list_missing_steps(run.amendments, amendments):
         logger.warning(
             "%s: the amendments with from_step %s are not committed, so they are not applied",

@@ -12,11 +12,11 @@ from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, JOIN_FILE_NAME, MEMBERS_FILE_NAME
 from burstmesh.data.parallel import map_in_threads
+from burstmesh.directory.migration import ANCESTORS_FILE_NAME
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME
 from burstmesh.durable_files import sync_path
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
-from burstmesh.net.revocation_file import ANCESTORS_FILE_NAME
 from burstmesh.storage.files import PAGE_BYTES, DiskDirectory, WriteError, rewrite_file
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 
@@ -35,7 +35,7 @@ _REMEDIES = {
     CERTIFICATE_FILE_NAME: f"copy this lab's certificate into it from {MEMBERS_FILE_NAME}",
     KEY_FILE_NAME: "make a new key with `burstmesh keygen`, and use `burstmesh members replace`",
     JOIN_FILE_NAME: "delete it, and repeat `burstmesh join`",
-    UPGRADE_FILE_NAME: "delete it, start the members' version, and repeat any staged `upgrade`",
+    UPGRADE_FILE_NAME: "delete it, and start the members' version",
 }
 """For the files that a peer can neither fetch nor derive."""
 

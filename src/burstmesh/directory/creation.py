@@ -17,7 +17,6 @@ from burstmesh.config.amendments import (
     hash_amendments,
     remove_digests,
 )
-from burstmesh.config.approvals import AmendmentApproval
 from burstmesh.config.loader import format_run_config
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
@@ -35,8 +34,7 @@ from burstmesh.config.run import Amendments, RunConfig
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.checks import hash_configured_tokenizers
 from burstmesh.data.corpus import Corpus, open_corpus
-from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
-from burstmesh.directory.approval_files import save_approval
+from burstmesh.directory.decisions import create_request_file
 from burstmesh.directory.digest_comments import (
     check_source_digests,
     format_initial_comment,
@@ -46,6 +44,7 @@ from burstmesh.directory.invitations import FOUNDING_FILE_NAME
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK
 from burstmesh.durable_files import create_directories, replace_file, write_atomically
 from burstmesh.errors import InputError
+from burstmesh.mesh.decisions.commands import ApproveAmendments, Decision, RevokeAll
 from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,
     KEY_FILE_NAME,
@@ -53,7 +52,6 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.net.revocation_file import draw_first_generation, revoke_all_credentials
 from burstmesh.storage.files import DIRECTORY_MODE
 
 CREATION_ID_FILE_NAME = "creation-id"
@@ -98,16 +96,6 @@ def _founds_fork(
     """Return whether `fork --members` has named all of `members`."""
     are_founders = all(any(f.has_certificate(m.certificate) for f in founders) for m in members)
     return bool(fork_point and fork_point.founding_step == fork_point.step and are_founders)
-
-
-def _approve_first_step(peer_directory: Path, amendments: Amendments) -> None:
-    """The fork may have begun long ago, and `amendments` may have another lab's proposal.
-
-    Since the base precedes every committed list, the approval counts for the fork's first step
-    only. Its sequence supersedes no other decision of this lab.
-    """
-    approval = AmendmentApproval.from_lists(-1, [amendments], amendments)
-    save_approval(peer_directory, approval, sequence=1)
 
 
 def _pin_initial_amendments(run: RunConfig, corpus: Corpus, initial_comment: str) -> Amendments:
@@ -243,16 +231,12 @@ def create_peer_directories(
                 texts[CERTIFICATE_FILE_NAME] = member.certificate
                 for file_name, text in texts.items():
                     replace_file(peer_directory / file_name, text.encode())
-                if not founders:
-                    save_amendment_approval(peer_directory, CommittedAmendments(0, ()), amendments)
-                elif is_founding and not is_list_unconfirmed:
-                    _approve_first_step(peer_directory, amendments)
-                elif initial_comment and is_founder and amendments:
-                    # It is void once any list has committed, and supersedes no other decision.
-                    approval = AmendmentApproval.from_lists(0, [()], amendments)
-                    save_approval(peer_directory, approval, sequence=1)
-                # Another directory of this key may issue credentials, and revoke them.
-                (revoke_all_credentials if founders else draw_first_generation)(peer_directory)
+                # Another directory of this key may have issued credentials, and revoked them.
+                decisions: list[Decision] = [RevokeAll.draw_generation()]
+                is_approver = not is_list_unconfirmed if is_founding else is_founder
+                if is_approver and (amendments or (is_founding and fork_point)):
+                    decisions.append(ApproveAmendments.from_list((step, 0), amendments, True))
+                create_request_file(peer_directory, decisions)
                 # A founder that joins again continues its earlier directory, whatever that id was.
                 if not is_founder:
                     save_creation_id(peer_directory)

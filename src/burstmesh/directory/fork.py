@@ -2,13 +2,14 @@
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import shlex
 import shutil
 import ssl
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,7 +24,6 @@ from burstmesh.config.amendments import (
     relocate_streams,
     select_effective,
 )
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, is_approver_id
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.locations import is_url, resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -56,20 +56,12 @@ from burstmesh.config.peer import (
 )
 from burstmesh.config.run import Amendments
 from burstmesh.directory.amendments import (
-    read_amendment_history,
-    read_ending_list,
+    read_reported_amendments,
     read_shared_locations,
 )
-from burstmesh.directory.approval_files import (
-    load_all_approvals,
-    load_amendment_approval,
-    load_ledger,
-    save_approval,
-    save_ledger,
-)
 from burstmesh.directory.creation import copy_added_manifests, copy_file, save_creation_id
+from burstmesh.directory.decisions import create_request_file, draw_request_id, read_decisions
 from burstmesh.directory.digest_comments import format_source_comments
-from burstmesh.directory.fault_record_file import copy_fault_records
 from burstmesh.directory.members import read_membership
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import RECEIVED_DIRECTORY_NAMES, relocate_received_files
@@ -80,6 +72,9 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members, keep_local_addresses, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.decisions.commands import ApproveAmendments, Decision, RevokeAll
+from burstmesh.mesh.decisions.requests import LabDecisions, RequestFile
+from burstmesh.mesh.decisions.state import DecisionState
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
 from burstmesh.net.identity import (
     CERTIFICATE_FILE_NAME,
@@ -87,7 +82,6 @@ from burstmesh.net.identity import (
     load_member_credential,
     save_member_credential,
 )
-from burstmesh.net.revocation_file import revoke_all_credentials
 from burstmesh.storage.files import WriteError, create_directory
 from burstmesh.storage.fork import derive_fork_id, derive_founding_id, write_fork_data
 from burstmesh.storage.identity import claim_directory, read_founders_id
@@ -96,8 +90,8 @@ from burstmesh.storage.log_entries import is_abbreviated
 from burstmesh.storage.lone_member import has_other_members
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, find_lost_log_end
 from burstmesh.storage.snapshots import CorruptSnapshotError
-from burstmesh.storage.votes import read_stored_vote_state
-from burstmesh.training.record import StepRecord, extend_fingerprint, hash_bytes
+from burstmesh.storage.votes import StoredVoteState, read_stored_vote_state
+from burstmesh.training.record import ControlEntry, StepRecord, extend_fingerprint, hash_bytes
 
 _COPIED_FILE_NAMES = ("manifest.bin", PROVENANCE_FILE_NAME)
 
@@ -121,13 +115,11 @@ def fork_run(
     target: Path,
     name: str = "",
     fetches: bool = False,
-    find_copy_directory: Callable[[Path], Path | None] = lambda peer_directory: None,
     members_path: Path | None = None,
 ) -> list[str]:
     """Fork a peer, a reference run or a whole local mesh. `target` appears complete or not at all.
 
     With `fetches`, a peer's fork receives no state, and later fetches it from other members.
-    `find_copy_directory` locates a peer's copy of hosts.json.
     `members_path` lists the fork's members, if they are not the parent's.
     Return what the operator must know about the members.
     """
@@ -217,7 +209,6 @@ def fork_run(
                 _write_peer_files(source, directory, stored, record, fork_id, founders, members)
                 founders_id = read_founders_id(directory / FOUNDERS_FILE_NAME)
                 identity = replace(identity, founders_id=founders_id)
-                revoke_all_credentials(directory)  # The parent's revocations never reach the fork.
                 notes += _describe_departures(members, target / source.relative_to(path))
                 if (config := load_peer_config(directory)).listen != load_peer_config(
                     source
@@ -227,7 +218,6 @@ def fork_run(
             for file_name in _COPIED_FILE_NAMES:
                 if (source / file_name).exists():
                     copy_file(source / file_name, directory / file_name)
-            copy_fault_records(source, directory, find_copy_directory(source))
             if (directory / "manifest.bin").exists():  # The parent may be deleted later.
                 manifest = os.path.abspath(target / source.relative_to(path) / "manifest.bin")
                 run = replace(identity.run, data=replace(identity.run.data, manifest=manifest))
@@ -467,7 +457,7 @@ def _write_peer_files(
     founders: Members,
     members: _ForkMembers,
 ) -> None:
-    log, config = stored.store.log, load_peer_config(source)
+    config = load_peer_config(source)
     if not (own_member := _find_own_member(source, members.pinned)):
         raise InputError(
             f"the key of {source} was not a member's at step {members.fork_point.step}, or is no "
@@ -506,20 +496,14 @@ def _write_peer_files(
     for file_name, text in texts.items():
         replace_file(directory / file_name, text.encode())
     save_creation_id(directory)
-    # A lab that `init` writes, or that is restored, gets its exclusions back from these copies.
-    copies = load_ledger(source).hosts
-    # So does one that joins the fork later, since its key was not a member's at the fork's step.
-    names = {member.name for member in (*members.pinned, *load_members(source / MEMBERS_FILE_NAME))}
-    names.update(members.departed_names)
-    keys = [key for key in copies if any(is_approver_id(key, name) for name in names)]
-    save_ledger(directory, ApprovalSet(hosts={key: copies[key] for key in keys}))
-    if is_uncertain:
-        return
-    base = record or log.head
-    bases = [record.amendments if record else approved]
-    # A repeated `fork` supersedes an earlier one, but no `amend`, whose sequence is a time in ns.
-    sequence = log.last_reported_step + 1
-    save_approval(directory, AmendmentApproval.from_lists(base.step, bases, approved), sequence)
+    # The parent's revocations never reach the fork, so none of its credentials is valid there.
+    decisions: list[Decision] = [RevokeAll.draw_generation()]
+    if not is_uncertain:
+        decisions.append(ApproveAmendments.from_list((members.fork_point.step, 0), approved, True))
+    records = read_decisions(source, revokes_all=True).fault_records
+    empty = LabDecisions(own_member, DecisionState(members=()), RequestFile())
+    file = empty.set_fault_records(records, itertools.count(draw_request_id()))
+    create_request_file(directory, decisions, file)
 
 
 def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amendments, bool]:
@@ -528,9 +512,7 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     `unlogged_step` is the fork's step, if the log lacks its record.
     """
     votes = read_stored_vote_state(stored.view)  # Before the log, which a running peer extends.
-    history = read_amendment_history(stored.path)
-    ending_list = read_ending_list(stored.path, history)
-    step, amendments = history.step, history.amendments if ending_list is None else ending_list
+    step, amendments = read_reported_amendments(stored.path)
     accepted = votes.accepted_record
     vote = accepted if accepted and accepted.step > step else None
     log, member_count = stored.store.log, len(load_members(stored.path / MEMBERS_FILE_NAME))
@@ -540,7 +522,8 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     may_have_lost = has_dropped_tail or (not is_lone and log.has_corrupt_tail())
     if vote and is_lone:  # That vote is a commit.
         step, amendments = vote.step, vote.amendments
-    is_unstarted_fork = history.fork_step is not None and step <= history.fork_step
+    fork_point = load_fork_point(stored.path / FOUNDERS_FILE_NAME)
+    is_unstarted_fork = fork_point is not None and step <= fork_point.step
     defect = find_lost_log_end(stored.path)
     if has_dropped_tail and not defect:
         defect = f"a start has dropped the corrupt end of the log, after step {log.head.step}"
@@ -561,17 +544,11 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
         cause = f"this lab has neither logged nor voted for step {unlogged_step}"
     elif is_unstarted_fork and (difference := _describe_first_approval(stored.path, amendments)):
         cause = f"this directory is a fork that has logged no step of its own, and {difference}"
-    elif defect and (not vote or vote.step <= votes.committed_step or may_have_lost):
-        with contextlib.suppress(InputError):  # The approvals may be corrupt too.
-            if not any(
-                not approval.is_withdrawn
-                and (approval.base_step is None or approval.base_step >= max(history.changes))
-                and not is_equivalent(approval.amendments, amendments)
-                and not find_past_change(amendments, approval.amendments, step)
-                for approval in load_all_approvals(stored.path).amendments.values()
-            ):
-                return amendments, False
-        cause = "a lost step may have committed another list that a lab has approved"
+    elif (
+        (defect and (not vote or vote.step <= votes.committed_step or may_have_lost))
+        or _has_unlogged_entry(votes, log)
+    ) and _has_pending_list(stored.path):
+        cause = "a lost or unlogged entry may have committed another list that a lab has approved"
     else:
         return amendments, False
     logger.warning(
@@ -587,19 +564,31 @@ def _select_amendments(stored: StoredRun, unlogged_step: int = 0) -> tuple[Amend
     return amendments, True
 
 
+def _has_unlogged_entry(votes: StoredVoteState, log: RecordLog) -> bool:
+    entry = votes.accepted[1] if votes.accepted else None
+    return isinstance(entry, ControlEntry) and entry.slot_id > log.get_last_slot(log.head.step)
+
+
+def _has_pending_list(path: Path) -> bool:
+    """Any majority includes an approver of a committed list, whose own file has that approval."""
+    changes = read_decisions(path, revokes_all=True).preview.list_pending_changes()
+    return any(isinstance(change, ApproveAmendments) for change, _ in changes)
+
+
 def _describe_first_approval(path: Path, amendments: Amendments) -> str | None:
     """Return None if this lab approves `amendments` for the first step of the fork at `path`.
 
     The log of that fork ends at its step, so it lacks the parent's later amendments.
     """
-    approval = None
-    with contextlib.suppress(InputError):  # Corrupt approvals must not block the fork.
-        approval = load_amendment_approval(path)
-    if not approval or approval.is_withdrawn:
-        return "this lab approves no list for its first step"
-    if is_equivalent(approval.amendments, amendments):
+    own = read_decisions(path, revokes_all=True)
+    approval = own.find_approval("amendments")
+    if own.state.amended_at > (own.state.fork_step or 0, 0):  # A majority has approved one.
         return None
-    list_text = format_amendments(approval.amendments).strip() or "(empty)"
+    if not isinstance(approval, ApproveAmendments):
+        return "this lab approves no list for its first step"
+    if is_equivalent(approved := approval.amendments or (), amendments):
+        return None
+    list_text = format_amendments(approved).strip() or "(empty)"
     return f"this lab approves another list for its first step:\n{list_text}"
 
 

@@ -3,7 +3,6 @@
 import contextlib
 from pathlib import Path
 
-from burstmesh.config.approvals import MemberApproval
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -19,6 +18,7 @@ from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import MemberChange, Members, keep_local_addresses
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.net.identity import get_certificate_digest
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, open_log_view
@@ -63,12 +63,12 @@ def is_removed_member(peer_directory: Path, certificate: str) -> bool:
 
 def create_member_approval(
     peer_directory: Path, membership_step: int, members: Members, new_members: Members
-) -> MemberApproval:
+) -> ApproveMembers:
     """Raise InputError for an invalid change. `members` are those of `membership_step`."""
     check_new_members(new_members, members, load_peer_config(peer_directory).relays)
     pinned_members = load_members(peer_directory / MEMBERS_FILE_NAME)
     check_members(keep_local_addresses(new_members, members, pinned_members))
-    return MemberApproval(membership_step=membership_step, members=new_members)
+    return ApproveMembers(base=(membership_step, 0), members=new_members)
 
 
 def save_members(peer_directory: Path, change: MemberChange, loaded_members: Members) -> None:

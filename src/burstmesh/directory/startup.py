@@ -33,10 +33,14 @@ from burstmesh.data.checks import (
 )
 from burstmesh.data.corpus import Corpus, find_dropped_splits, open_corpus
 from burstmesh.data.manifest import list_splits
-from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import load_all_approvals, load_own_member
+from burstmesh.directory.amendments import (
+    list_proposed_lists,
+    load_amended_run,
+    read_committed_amendments,
+)
 from burstmesh.directory.copied_files import sync_copied_files
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME, TOKENIZERS_DIGEST_FILE_NAME
+from burstmesh.directory.decisions import load_own_member
 from burstmesh.directory.lease import check_lease, hold_lease
 from burstmesh.directory.numerics_defects import warn_of_numerics_defects
 from burstmesh.durable_files import copy_directory_permissions, replace_file
@@ -309,7 +313,7 @@ def open_stored_corpus(
     def list_known_amendments() -> Iterator[Amendments]:
         if may_lag:
             yield from (run.amendments, read_committed()[1])
-            yield from (a.amendments for a in load_all_approvals(path).amendments.values())
+            yield from list_proposed_lists(path)
 
     manifest_path = path / "manifest.bin"
     return open_corpus(run, manifest_path, is_new_run, read_committed, list_known_amendments)

@@ -1,38 +1,22 @@
-"""The upgrade that a lab has staged, and those that its peer has applied."""
+"""The upgrades that a peer has applied. The replaced program may be unable to read the log."""
 
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal
 
-from msgspec.structs import replace
+import msgspec
 
-from burstmesh.config.approvals import Approval, ApprovalSet
-from burstmesh.config.run import Section
-from burstmesh.config.toml import load_optional_toml
+from burstmesh.config.toml import format_toml, load_optional_toml
+from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
+from burstmesh.mesh.decisions.commands import Upgrade
 
 UPGRADE_FILE_NAME = "upgrades.toml"
 
 
-class Upgrade(Section, frozen=True, kw_only=True):
-    """An operator's consent that a peer with `old_version` executes `program` after `step`."""
-
-    step: int
-    old_version: str
-    new_version: str
-    program: str
-
-
-class UpgradeFile(Section, frozen=True, kw_only=True):
-    version: Literal[1] = 1
-    staged: Upgrade | None = None
-    sequence: int = 1
-    """Orders the lab's staged upgrades, like that of an approval."""
+class UpgradeFile(msgspec.Struct, frozen=True):
     applied: tuple[Upgrade, ...] = ()
     """Oldest first."""
-
-    def get_staged(self, version: str) -> Upgrade | None:
-        """One of another version is void, since the operator has changed the program by hand."""
-        return self.staged if self.staged and self.staged.old_version == version else None
+    version: Literal[1] = 1
 
     def is_replaced(self, version: str) -> bool:
         has_run = any(upgrade.old_version == version for upgrade in self.applied)
@@ -47,22 +31,23 @@ class UpgradeFile(Section, frozen=True, kw_only=True):
                 f"use {latest.program}, or go back with `burstmesh upgrade --withdraw`"
             )
 
-    def create_withdrawal(self, approver_id: str) -> ApprovalSet:
-        """Return the ledger entry that voids the staged upgrade of every backup of this file."""
-        withdrawal = Approval(sequence=self.sequence, is_withdrawn=True)
-        return ApprovalSet(void_upgrades={approver_id: withdrawal})
-
-    def apply_upgrade(self, upgrade: Upgrade) -> Self:
-        return replace(self, staged=None, applied=(*self.applied, upgrade))
-
-    def withdraw_upgrades(self, version: str) -> Self:
-        """Remove the staged upgrade, and all that have replaced `version`."""
-        if self.is_replaced(version):
-            index = max(i for i, item in enumerate(self.applied) if item.old_version == version)
-            # A write that is repeated after a failed sync lists an upgrade several times.
-            return replace(self, applied=self.applied[:index]).withdraw_upgrades(version)
-        return replace(self, staged=None)
-
 
 def load_upgrades(peer_directory: Path) -> UpgradeFile:
     return load_optional_toml(peer_directory / UPGRADE_FILE_NAME, UpgradeFile) or UpgradeFile()
+
+
+def record_upgrade(peer_directory: Path, upgrade: Upgrade) -> None:
+    _save_upgrades(peer_directory, (*load_upgrades(peer_directory).applied, upgrade))
+
+
+def revert_upgrades(peer_directory: Path, version: str) -> None:
+    """Remove all that have replaced `version`."""
+    upgrades = load_upgrades(peer_directory)
+    while upgrades.is_replaced(version):
+        upgrades = UpgradeFile(upgrades.applied[:-1])
+    _save_upgrades(peer_directory, upgrades.applied)
+
+
+def _save_upgrades(peer_directory: Path, applied: tuple[Upgrade, ...]) -> None:
+    content = format_toml(UpgradeFile(applied)).encode()
+    replace_shared_file(peer_directory / UPGRADE_FILE_NAME, content)

@@ -9,6 +9,7 @@ import uvloop
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
 from burstmesh.config.peer import LISTEN_ADVICE
 from burstmesh.directory.copied_files import check_empty_files
+from burstmesh.directory.decisions import read_decisions
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
@@ -22,8 +23,6 @@ from burstmesh.peer.earlier_lone_member import check_lone_directory
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
 from burstmesh.peer.joining.founding import is_founding
-from burstmesh.peer.revocation_copies import RevocationCopies
-from burstmesh.peer.startup_checks import load_merged_revocations
 from burstmesh.version import get_version
 
 
@@ -56,7 +55,7 @@ def _check_start(directory: Path) -> Iterator[Finding]:
         load_upgrades(directory).check_version(get_version())
         with lock_directory(directory):
             check_lone_directory(directory)
-            load_merged_revocations(RevocationCopies(directory))
+            read_decisions(directory)
     except DirectoryInUseError:
         pass  # The check of the links reports it.
     except InputError as error:

@@ -18,6 +18,7 @@ from burstmesh.config.members import (
     load_members,
     load_membership_step,
 )
+from burstmesh.directory.invitations import load_invitations
 from burstmesh.doctor.finding import Finding
 from burstmesh.doctor.machine import MachineChecks
 from burstmesh.errors import InputError
@@ -129,7 +130,9 @@ class LinkProbe:
             network.set_members(checks.members, step)
             network.transport.serve("member", self._protocol, self)
             # A founder may still lack founders.toml, and takes an unknown token for a withdrawal.
-            GuestServer(checks.directory, network, redeems_tokens=False).reload_invitations()
+            guests = GuestServer(checks.directory, network, redeems_tokens=False)
+            with contextlib.suppress(InputError):  # The check of the directory has reported it.
+                guests.set_invitations(load_invitations(checks.directory).values())
             if checks.config.listen:
                 with contextlib.suppress(InputError):  # The check of the ports has reported it.
                     network.transport.listen(checks.config.listen)

@@ -36,11 +36,11 @@ from burstmesh.data.added_streams import AddedStreams
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory.amendments import (
     CommittedAmendments,
+    find_amendment_approval,
+    is_fork,
     prepare_amendments,
     read_committed_amendments,
-    save_amendment_approval,
 )
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.creation import NewPeer, copy_added_manifests, create_peer_directories
 from burstmesh.directory.digest_comments import check_inherited_tokens
 from burstmesh.directory.divergence_report import ADVICE_HEADING, format_fork_advice
@@ -50,10 +50,12 @@ from burstmesh.durable_files import create_directories, replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.local.approval import check_list_is_confirmed
+from burstmesh.mesh.context import MAX_STEP
+from burstmesh.mesh.decisions.commands import ApproveAmendments
 from burstmesh.monitoring.status import PeerStatus, fetch_status
 from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.peer.budget import LOCAL_MESH_VARIABLE
-from burstmesh.peer.control.client import submit_approval
+from burstmesh.peer.control.client import submit_decision
 from burstmesh.storage.reader import StepSummary, find_data, read_steps
 from burstmesh.worker.amended_plans import check_amended_memory
 
@@ -281,12 +283,14 @@ class LocalMesh:
         amendments = prepare_amendments(
             run, path, logs[path], lambda: open_corpus(run, path / "manifest.bin")
         )
-        previous = load_amendment_approval(path)
-        known = logs[path].amendments + (previous.amendments if previous else ())
+        previous = find_amendment_approval(path)
+        known = logs[path].amendments + ((previous and previous.amendments) or ())
         check_inherited_tokens(path / "run.toml", amendments, known)
+        approval = ApproveAmendments.from_list((MAX_STEP, 0), amendments)  # It replaces any list.
         for peer in self.peers:
             copy_added_manifests(path, peer.directory)
-            save_amendment_approval(peer.directory, logs[path], amendments, submit_approval)
+            if amendments or known or is_fork(path):
+                submit_decision(peer.directory, approval)
 
     def _configure_peer(self, index: int, config: PeerConfig) -> PeerConfig:
         settings = self.settings

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import Member
 from burstmesh.data.added_manifests import AddedManifests
 from burstmesh.mesh.consensus.control import ControlLog
@@ -11,6 +10,7 @@ from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.consensus.voter import VoteWriter
 from burstmesh.mesh.contribution import ReadShards
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
@@ -52,7 +52,9 @@ class NodePorts:
     """Returns the CPU time of all threads of this process."""
     create_initial_state: Callable[[], TrainingState]
     get_wall_time: Callable[[], float]
-    save_approvals: Callable[[ApprovalSet], None]
+    request_file: RequestFile
+    """As the start has read it."""
+    save_request_file: Callable[[RequestFile], None]
     save_members: Callable[[MemberChange], None]
     """These two run in the DiskQueue, which repeats them after WriteError."""
     pin_members: Callable[[Members], None]

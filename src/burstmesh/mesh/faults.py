@@ -6,8 +6,8 @@ from collections.abc import Mapping
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import InputError
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.context import MeshContext
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.divergence import Divergence
 from burstmesh.mesh.loss_halt import LossHalt
 from burstmesh.mesh.messages import FaultReport, Heartbeat
@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 
 class FaultMonitor:
-    def __init__(self, context: MeshContext, amendments: AmendmentSelector) -> None:
+    def __init__(self, context: MeshContext, decisions: DecisionTracker) -> None:
         halt = context.ports.on_divergence
         self.divergence = Divergence(context.runtime, context.consensus, halt)
         self.loss_halt = LossHalt(context.runtime, context.store.log, halt)
@@ -26,7 +26,7 @@ class FaultMonitor:
         """See `FaultReport.kept_steps`. They outlast the links of members that halt first."""
         self._context = context
         self._replica = context.replica
-        self._amendments = amendments
+        self._decisions = decisions
 
     def start_step(self, run: RunConfig) -> None:
         self.divergence.start_step(self._replica.next_step_id)
@@ -50,7 +50,7 @@ class FaultMonitor:
             member_steps = [peers[name].committed_step if name in peers else -1 for name in others]
             if accepted_step > committed_step:
                 member_steps.append(accepted_step)
-            approved_lists = self._amendments.list_possible_lists()
+            approved_lists = self._decisions.list_possible_lists()
             self.loss_halt.check_deadline(run, member_steps, approved_lists, peers)
 
     def build_report(self) -> FaultReport:

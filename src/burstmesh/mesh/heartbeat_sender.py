@@ -74,6 +74,6 @@ def _get_broadcast_fields(heartbeat: Heartbeat) -> tuple[object, ...]:
         heartbeat.role,
         heartbeat.committed_step,
         heartbeat.membership,
-        heartbeat.approvals,
+        heartbeat.decisions.approval_ids,
         heartbeat.faults,
     )

@@ -7,6 +7,7 @@ from burstmesh.mesh.consensus.election import STALL_TIMEOUT_FACTOR, Election, co
 from burstmesh.mesh.consensus.load import CommitLoad
 from burstmesh.mesh.consensus.paxos import Ballot, get_majority
 from burstmesh.mesh.context import MeshContext
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.messages import ElectionReport, Heartbeat
 from burstmesh.mesh.planning.link_probe import ProbeSchedule
 from burstmesh.mesh.planning.solver import Shortfall
@@ -15,7 +16,13 @@ from burstmesh.training.record import StepRecord
 
 
 class Leadership:
-    def __init__(self, context: MeshContext, election: Election, driver: StepDriver) -> None:
+    def __init__(
+        self,
+        context: MeshContext,
+        election: Election,
+        driver: StepDriver,
+        decisions: DecisionTracker,
+    ) -> None:
         self.load = CommitLoad(context.runtime.get_time())
         self._context = context
         self._runtime = context.runtime
@@ -24,6 +31,7 @@ class Leadership:
         self._replica = context.replica
         self._election = election
         self._driver = driver
+        self._decisions = decisions
         self._probes = ProbeSchedule()
         self._promises_withheld_until = -math.inf
         self._has_caught_up = False
@@ -70,6 +78,7 @@ class Leadership:
             self._driver.is_finished and self._driver.accepted_step >= replica.step
         )
         can_propose |= has_requests and self._driver.is_finished
+        can_propose &= not self._decisions.lacks_entries
         self._election.update_role(
             peers, self._neighbors.timeout_s, fetched_at, self.is_slow, can_propose, has_requests
         )

@@ -6,8 +6,6 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.approvals import ApprovalSequences, ApprovalSet
-from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
@@ -353,12 +351,12 @@ class LogReport(_Report, frozen=True):
     """See `HeadComparison`."""
 
 
-class ApprovalReport(_Report, frozen=True):
-    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    saved_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    """Those of the approvals that are durable on the peer's disk."""
-    expected_amendments: Amendments | None = None
-    """Those that the peer expects the next record to hold, unless they are the committed ones."""
+class DecisionReport(_Report, frozen=True):
+    approval_ids: tuple[int, ...] = ()
+    """The lab's unlogged approvals and withdrawals. The leader logs them before the next step."""
+    entry_count: int = 0
+    """Of the control entries in the peer's log."""
+    has_accepted_entry: bool = False
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -382,7 +380,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
     log: LogReport = LogReport()
-    approvals: ApprovalReport = ApprovalReport()
+    decisions: DecisionReport = DecisionReport()
 
     @property
     def role(self) -> tuple[object, ...]:
@@ -399,37 +397,6 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
 class Padding(Message, frozen=True):
     """Its payload only fills a link that is being probed."""
-
-
-class Approvals(Message, frozen=True):
-    """Those that the recipient's heartbeat lacks."""
-
-    approvals: ApprovalSet
-
-
-UpgradeState: TypeAlias = Literal["staged", "due", "ready", "failed"]
-"""Before its step, after it, after a majority's and a further check, or after a failed check."""
-
-
-class UpgradeOffer(msgspec.Struct, frozen=True):
-    """A peer's staged upgrade."""
-
-    step: int
-    version: str
-    state: UpgradeState
-
-
-class UpgradeReport(Message, frozen=True, kw_only=True):
-    """Handshakes carry it between any two versions, so new fields must be optional and last."""
-
-    run_id: str
-    approver_id: str
-    version: str
-    offer: UpgradeOffer | None
-    step: int
-    """The highest one that the sender knows to be committed."""
-    membership_step: int
-    member_ids: tuple[str, ...]
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
@@ -471,8 +438,6 @@ class ControlEntries(Message, frozen=True):
 MeshMessage: TypeAlias = (
     Heartbeat
     | Padding
-    | Approvals
-    | UpgradeReport
     | Plan
     | PoolSum
     | FinishedChunk

@@ -5,15 +5,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
-from burstmesh.mesh.consensus.completion import RunCompletion
 from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import ConsensusMessage, Prepare, Recover, get_majority
 from burstmesh.mesh.consensus.voter import VoteWriter, load_consensus
 from burstmesh.mesh.context import MeshContext, NodePorts, NodeSettings
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.fetch_router import FetchRouter
 from burstmesh.mesh.heartbeat_sender import HeartbeatSender
@@ -21,8 +19,6 @@ from burstmesh.mesh.leadership import Leadership
 from burstmesh.mesh.links import MemberLinks
 from burstmesh.mesh.member_tracker import MemberTracker
 from burstmesh.mesh.messages import (
-    ApprovalReport,
-    Approvals,
     ControlEntries,
     Fetch,
     FetchEntries,
@@ -38,7 +34,6 @@ from burstmesh.mesh.messages import (
     RepetitionRequest,
     StepReport,
     Submit,
-    UpgradeReport,
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
@@ -74,7 +69,6 @@ class MeshNode:
         vote_file: VoteFile,
     ) -> None:
         self.settings, self.membership = settings, membership
-        self.on_upgrade_report: Callable[[UpgradeReport], None] = lambda report: None
         self.worker_memory_bytes = 0
         self.get_pool_usage: Callable[[], PoolUsage] = PoolUsage
         self.load = LoadReport()
@@ -135,26 +129,21 @@ class MeshNode:
             schedule_update=self._schedule_update,
             schedule_heartbeat=self._schedule_heartbeat,
         )
-        self.ledger = ledger = ApprovalLedger(
-            runtime, membership, consensus, neighbors, disk, ports.save_approvals
-        )
-        self.amendments = amendments = AmendmentSelector(store.log, replica, membership, ledger)
-        self.completion = RunCompletion(replica, consensus, ledger, amendments)
+        self.decisions = decisions = DecisionTracker(context)
+        self.control.compact_command = decisions.compact_command
         self.manifests = ManifestDownloader(
-            runtime, neighbors, ports.manifests, amendments.list_possible_lists
+            runtime, neighbors, ports.manifests, decisions.list_possible_lists
         )
         self.election = election = Election(runtime, consensus)
         self.links = MemberLinks(context, self)
         self.members = MemberTracker(context)
-        self.faults = FaultMonitor(context, amendments)
-        self.driver: StepDriver = StepDriver(
-            context, pool, ledger, amendments, election, self.members, self.faults
-        )
+        self.faults = FaultMonitor(context, decisions)
+        self.driver: StepDriver = StepDriver(context, pool, decisions, self.members, self.faults)
         self.steps, self.decision = self.driver.steps, self.driver.decision
         self.contribution = self.driver.contribution
         self.repetitions = self.driver.repetitions
         self.pool_checks = PoolChecks(context, pool, self.driver)
-        self.leadership = Leadership(context, election, self.driver)
+        self.leadership = Leadership(context, election, self.driver, decisions)
         self._fetches = FetchRouter(context, self.retention, self.manifests)
 
     @property
@@ -217,11 +206,6 @@ class MeshNode:
                 self.control.handle_fetch(sender, message.head)
             case ControlEntries():
                 self.control.append_entries(message.entries)
-            case Approvals():
-                self.ledger.add_approvals(message.approvals)
-                self.driver.decide_step()
-            case UpgradeReport():
-                self.on_upgrade_report(message)
             case Plan():
                 self.driver.adopt_plan(message)
             case Fetch():
@@ -268,6 +252,7 @@ class MeshNode:
 
     def _follow_log(self) -> None:
         """A fetched record can bring control entries, which precede the step that it commits."""
+        self.decisions.follow_log()
         if self.members.head != self.consensus.state.head:
             self.members.advance_consensus()
 
@@ -289,7 +274,6 @@ class MeshNode:
         if sender in self.contradicting_names:
             return
         self.faults.handle_report(sender, heartbeat.faults, previous.faults if previous else None)
-        self.ledger.handle_heartbeat(sender, heartbeat)
         has_announcements = self.members.merge_announcements(sender, heartbeat)
         self.pool_checks.handle_heartbeat(sender, heartbeat)
         self.driver.speed.handle_heartbeat(sender, heartbeat)
@@ -311,7 +295,6 @@ class MeshNode:
         self.catch_up.handle_tick()
         self.control.handle_tick()
         self.manifests.handle_tick()
-        self.ledger.on_tick()
         self.links.dialer.handle_tick()
         self.leadership.sample_load()
         self.driver.withdraw_stale_failures()
@@ -344,7 +327,7 @@ class MeshNode:
         self.control.advance_slot(self.decision.is_next_step_undecided)
         peers = self._select_peers(heartbeat := self._build_heartbeat())
         self.decision.check_rejections(peers)
-        self.completion.update_confirmation(peers)
+        self.decisions.confirm_last_step(peers)
         self.leadership.update_role(peers)
         if heartbeat.vote.ballot or self.consensus.ballot:  # Nothing has changed for a follower.
             heartbeat = self._build_heartbeat()
@@ -392,11 +375,7 @@ class MeshNode:
             check_results=self.pool_checks.cross_check.list_results(),
             fetch=self._fetches.build_report(),
             log=self._fetches.build_log_report(),
-            approvals=ApprovalReport(
-                sequences=self.ledger.sequences,
-                saved_sequences=self.ledger.saved_sequences,
-                expected_amendments=self.amendments.expected_change,
-            ),
+            decisions=self.decisions.build_report(),
         )
         election = self.leadership.build_report(self._select_peers(heartbeat))
         return replace(heartbeat, election=election)

@@ -14,7 +14,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a majority's amendment: {node.faults.loss_halt.verdict}"
     is_paused = replica.head.step < replica.run.last_step
     is_fencing = consensus.state.is_fencing
-    if node.is_finished and not is_fencing and (is_paused or node.completion.is_confirmed):
+    if node.is_finished and not is_fencing and (is_paused or node.decisions.is_run_finished):
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"{'disk space' if node.disk.is_full else 'the disk'}: {node.disk.error}"
@@ -41,8 +41,6 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "membership: this peer's key is not among the committed members"
     if consensus.name in consensus.absent_names:
         return "membership: this fork refuses this peer's key, which its parent has dropped"
-    if node.is_finished and node.amendments.is_extension_approved:
-        return "the peers of the labs that have approved an extension"
     if node.is_finished and not (consensus.is_recovering or is_fencing):
         return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):
@@ -51,12 +49,12 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return _describe_recovery(node)
     if names := node.catch_up.log_exchange.list_holders():
         return f"the records from step {step} on, which {', '.join(names)} has logged"
-    if node.amendments.lacks_fork_step:
-        fork_step = node.amendments.history.fork_step
+    if node.decisions.lacks_fork_step:
+        fork_step = node.decisions.fork_step
         return f"a member that holds step {fork_step}, where this fork begins"
     if is_fencing:
         return _describe_fence(node)
-    if node.amendments.is_fork_undecided:
+    if node.decisions.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
     if node.contribution.are_weights_disputed:
         return "another lab to confirm this peer's weights digest, which one has contradicted"

@@ -11,12 +11,10 @@ from burstmesh.config.amendments import find_first_change, get_settings_id
 from burstmesh.config.run import Amendments
 from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce, check_shard_range
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.decision import StepDecision
-from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.gross_errors import GrossErrorGate
 from burstmesh.mesh.member_tracker import MemberTracker
@@ -50,14 +48,12 @@ class StepDriver:
         self,
         context: MeshContext,
         pool: WorkerPool,
-        ledger: ApprovalLedger,
-        amendments: AmendmentSelector,
-        election: Election,
+        decisions: DecisionTracker,
         members: MemberTracker,
         faults: FaultMonitor,
     ) -> None:
-        self._context, self._pool, self._amendments = context, pool, amendments
-        self._election, self._members, self._faults = election, members, faults
+        self._context, self._pool, self._decisions = context, pool, decisions
+        self._members, self._faults = members, faults
         self._consensus, self._catch_up = context.consensus, context.catch_up
         self._runtime = runtime = context.runtime
         self._replica = replica = context.replica
@@ -107,8 +103,7 @@ class StepDriver:
             context.consensus,
             context.catch_up,
             lambda: self.last_step,
-            ledger,
-            amendments,
+            decisions,
             membership,
             context.control,
         )
@@ -339,12 +334,8 @@ class StepDriver:
 
     def _select_amendments(self) -> bool:
         """Return whether the replica has the amendments that the next step needs."""
-        if record := self.decision.get_record():
-            amendments = record.amendments
-        else:
-            reachable = self._neighbors.reachable
-            leader = self._election.get_leader(reachable)
-            amendments = self._amendments.select_amendments(leader, reachable)
+        record = self.decision.get_record()
+        amendments = record.amendments if record else self._decisions.select_amendments()
         self._replica.expect_amendments(amendments)
         if self._follow_run():
             self.decision.start_step()

@@ -5,14 +5,13 @@ import math
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
-from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
 from burstmesh.memory import was_receiving_paused
-from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
+from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.planning.solver import Shortfall
 from burstmesh.mesh.stall import describe_wait, has_steps_left
@@ -63,7 +62,6 @@ class Monitor:
         metrics_url: str,
         expects_workers: bool,
     ) -> None:
-        self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
         self.punch_errors: dict[str, str] = {}
         self.relay_errors: Mapping[str, str] = {}
         self.divergence: str | None = None
@@ -230,7 +228,11 @@ class Monitor:
             members=[
                 self._get_member_status(name, lagging.get(name)) for name in node.membership.names
             ],
-            approvals=_get_approval_status(node, self.get_upgrade_offers()),
+            approvals=ApprovalStatus(
+                unlogged_count=len(node.decisions.own.unlogged_requests),
+                has_latest_members=node.members.has_latest_members
+                and not node.membership.is_outdated,
+            ),
             pool=msgspec.to_builtins(self._pool.get_status()),
             relay_errors=dict(self.relay_errors),
             refusals=dict(self._transport.refusals),
@@ -249,8 +251,8 @@ class Monitor:
             return "paused"
         # The others may have extended the run while this peer was down.
         was_present = node.consensus.state.is_fenced and self._latest_step is not None
-        may_be_extended = node.amendments.is_extension_approved or not was_present
-        if node.is_finished and (node.completion.is_confirmed or not may_be_extended):
+        may_be_extended = node.decisions.is_awaiting_approval or not was_present
+        if node.is_finished and (node.decisions.is_run_finished or not may_be_extended):
             return "finished"
         idle_until = 0.0 if node.is_finished else self._finished_until
         waited_s = time.monotonic() - max(self._committed_at, idle_until)
@@ -273,7 +275,7 @@ class Monitor:
         is_disputed = (
             node.contribution.are_weights_disputed or node.pool_checks.is_canary_disputed()
         )
-        has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
+        has_cause = has_error or is_disputed or node.decisions.is_fork_undecided
         return bool(has_cause) and self._latest_step is None
 
     def _compute_typical_step_s(self) -> float | None:
@@ -388,28 +390,3 @@ class Monitor:
 
 def _describe_shortfall(shortfall: Shortfall) -> str:
     return f"{math.ceil(10 * shortfall.ratio) / 10}x its {shortfall.resource}"
-
-
-def _get_approval_status(
-    node: MeshNode, upgrades: dict[str, UpgradeOffer] | None = None
-) -> ApprovalStatus:
-    record, digests = node.decision.get_record(), []
-    if record and record.amendments != node.replica.committed_amendments:
-        digests.append(get_amendments_digest(record.amendments))
-    if record and record.members:
-        digests.append(get_members_digest(record.members))
-    accepted_step = node.driver.accepted_step
-    is_vote_known = record and record.step >= accepted_step
-    return ApprovalStatus(
-        sequences=node.ledger.sequences,
-        outdated_members=[
-            name
-            for name, heartbeat in node.neighbors.reachable.items()
-            if not heartbeat.approvals.saved_sequences.includes(node.ledger.sequences)
-        ],
-        # A member's vote for a record that this peer does not know can still commit.
-        known_step=max(node.catch_up.known_step, 0 if is_vote_known else accepted_step),
-        proposed_digests=digests,
-        upgrades=upgrades or {},
-        has_latest_members=node.members.has_latest_members and not node.membership.is_outdated,
-    )

@@ -9,10 +9,8 @@ from typing import Any, Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.directory.sockets import connect_socket, read_held_socket, serve_socket
 from burstmesh.errors import InputError
-from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
 from burstmesh.monitoring.pace import Pace
 from burstmesh.monitoring.step_metrics import StepMetrics
@@ -29,15 +27,8 @@ logger = logging.getLogger(__name__)
 
 
 class ApprovalStatus(msgspec.Struct, frozen=True, kw_only=True):
-    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    outdated_members: list[str] = []
-    """The reachable members that lack one of the approvals that this peer holds."""
-    known_step: int = 0
-    """The last step that a reachable member has committed, or voted for with an unknown record."""
-    proposed_digests: list[str] = []
-    """The changes of amendments and members in the proposal for the next step."""
-    upgrades: dict[str, UpgradeOffer] = {}
-    """The upgrade that each member's running peer has staged."""
+    unlogged_count: int = 0
+    """This lab's decisions that wait for a majority to log them."""
     has_latest_members: bool = True
     """False if the peer knows of a change that `PeerStatus.members` lacks."""
 

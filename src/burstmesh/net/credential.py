@@ -12,6 +12,8 @@ import msgspec
 
 from burstmesh.errors import InputError
 
+MAX_REVOKED_COUNT = 10_000
+"""The digests of this many revoked credentials fit in one frame."""
 _ECDSA_WITH_SHA256 = bytes.fromhex("300a06082a8648ce3d040302")
 _P256_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
 

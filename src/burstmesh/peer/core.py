@@ -1,6 +1,6 @@
 """Assembles a peer from its pool and its mesh node, for the real process and the simulator."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from burstmesh.config.pool import PoolConfig
@@ -10,8 +10,7 @@ from burstmesh.mesh.context import NodePorts, NodeSettings
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.stall import describe_wait
 from burstmesh.mesh.step_contribution import WorkerPool
-from burstmesh.peer.exclusion_replica import ExclusionReplica
-from burstmesh.pool.fault_records import FaultRecordStorage
+from burstmesh.pool.fault_records import FaultRecords, FaultRecordStorage
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
@@ -29,7 +28,6 @@ class PoolSetup:
     launcher: Launcher | None
     shared_memory: SharedMemory
     peer_compute: PeerCompute
-    fault_record_storage: FaultRecordStorage | None = None
 
 
 class PeerCore:
@@ -60,11 +58,14 @@ class PeerCore:
             pool_setup.shared_memory,
             self,
             pool_setup.peer_compute,
-            pool_setup.fault_record_storage,
+            FaultRecordStorage(FaultRecords(), self._save_fault_records),
         )
         pool = external_pool or self.pool
         self.node = MeshNode(settings, ports, pool, membership, store, restored, vote_file)
-        ExclusionReplica(self.node, self.pool, membership.own_member)
+        decisions, ledger = self.node.decisions, self.pool.manager.ledger
+        ledger.load_records(decisions.own.fault_records)
+        ledger.is_outdated = lambda: decisions.lacks_entries
+        decisions.on_change.append(lambda: self.pool.set_fault_records(decisions.own.fault_records))
 
     def describe_wait(self) -> str:
         return describe_wait(self.node, self.pool.get_status().waiting_for or "nothing")
@@ -99,3 +100,6 @@ class PeerCore:
 
     def is_canary_disputed(self) -> bool:
         return self.node.pool_checks.is_canary_disputed()
+
+    def _save_fault_records(self, records: FaultRecords, on_saved: Callable[[], None]) -> None:
+        self.node.decisions.save_fault_records(records, on_saved)

@@ -12,10 +12,11 @@ from burstmesh.config.members import (
 )
 from burstmesh.data.files import report_errors
 from burstmesh.directory.startup import find_log_fingerprint
+from burstmesh.directory.volatile_files import find_digest_directory
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.peer.mesh_protocol import compute_run_key
-from burstmesh.peer.vote_digest import MemberDigests, find_digest_directory
+from burstmesh.peer.vote_digest import MemberDigests
 from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.lone_member import may_have_grown
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME, StoredRun, find_data

@@ -14,8 +14,7 @@ from collections.abc import Callable
 
 from blake3 import blake3
 
-from burstmesh.config.approvals import get_approver_id
-from burstmesh.config.members import Member, format_address, parse_address
+from burstmesh.config.members import Member, format_address, get_approver_id, parse_address
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.transport import Transport
 

@@ -6,6 +6,7 @@ import math
 from collections import Counter
 
 from burstmesh.config.members import Member
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.member_network import MemberNetwork
@@ -95,9 +96,12 @@ class MemberRouter:
 
     def _report_approval(self) -> None:
         membership = self._node.membership
-        _, approval = self._node.ledger.approvals.get_decisions(membership.own_member)
-        is_outstanding = approval and approval.is_outstanding(membership.pinned_members_step)
-        self._relays.set_approved_members(approval.members if approval and is_outstanding else ())
+        approval = self._node.decisions.own.find_approval("members")
+        base = (membership.pinned_members_step, 0)
+        if isinstance(approval, ApproveMembers) and approval.base == base:
+            self._relays.set_approved_members(approval.members)
+        else:
+            self._relays.set_approved_members(())
 
     def _is_relay_needed(self, name: str) -> bool:
         """A guest may find this peer's port closed too."""

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import ApprovalSet
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -27,18 +26,21 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     use_peer_locations,
 )
-from burstmesh.directory.approval_files import remove_legacy_files, save_all_approvals
+from burstmesh.directory.decisions import migrate_decisions, read_decisions, save_request_file
 from burstmesh.directory.members import save_members
+from burstmesh.directory.migration import list_admitted_fork_ids
 from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.directory.startup import (
     get_last_step,
     load_starting_state,
     open_run,
+    retry_disk_operation,
 )
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.launch.caps import enter_leaf_cgroup
 from burstmesh.mesh.consensus.membership import MemberChange, Membership
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.model.engines import create_engine
 from burstmesh.peer.budget import PeerBudget
 from burstmesh.peer.earlier_lone_member import check_lone_directory
@@ -91,6 +93,7 @@ class OpenedPeer:
         members = load_members(directory / MEMBERS_FILE_NAME)
         self.own_member = find_own_member(directory, self.credential, members)
         check_lone_directory(directory)
+        request_file = retry_disk_operation(partial(read_decisions, directory)).file
         engine = create_engine(run)
         self.layout = engine.layout
         self.memory_plan = plan_worker_memory(
@@ -117,6 +120,10 @@ class OpenedPeer:
                 founders_id=read_founders_id(directory / FOUNDERS_FILE_NAME),
                 load_cached_state=partial(self.state_cache.load_state, run),
             )
+        self.request_file = retry_disk_operation(
+            partial(migrate_decisions, directory, request_file)
+        )
+        self.admitted_fork_ids = list_admitted_fork_ids(directory, self.stored.identity.fork_id)
         use_peer_locations(self.stored.corpus, directory)
         self.run_key = compute_run_key(self.stored.identity, self.founders)
         self.digests = MemberDigests(directory, self.run_key)
@@ -124,13 +131,12 @@ class OpenedPeer:
         self.digests.remove_replaced_digest()
         self.digests.remove_other_digests()
         self.vote_file = VoteFile(self.stored.directory, self.digests.open_directory())
-        with contextlib.suppress(InputError):  # Each reload reports an invalid approval.
-            if run.amendments and (steps := list_unapproved_steps(directory, run)):
-                logger.warning(
-                    "run.toml has amendments with from_step %s that this lab has not approved; "
-                    "`burstmesh amend` does so",
-                    ", ".join(map(str, steps)),
-                )
+        if run.amendments and (steps := list_unapproved_steps(directory, run)):
+            logger.warning(
+                "run.toml has amendments with from_step %s that this lab has not approved; "
+                "`burstmesh amend` does so",
+                ", ".join(map(str, steps)),
+            )
 
     def create_initial_state(self) -> TrainingState:
         weights_hash = self.stored.identity.fields["initial_weights"]
@@ -141,15 +147,9 @@ class OpenedPeer:
             save_members(self.directory, change, self.membership.pinned_members)
         self.digests.copy_latest_members()
 
-    def save_approvals(self, approvals: ApprovalSet) -> None:
+    def save_request_file(self, file: RequestFile) -> None:
         with convert_write_errors(self.directory):
-            save_all_approvals(self.directory, self.own_member, approvals)
-        self.digests.copy_ledger()
-
-    def remove_legacy_files(self) -> None:
-        """The ledger must have been saved."""
-        with convert_write_errors(self.directory):
-            remove_legacy_files(self.directory)
+            save_request_file(self.directory, file)
 
     def restore_vote_digest(self) -> None:
         self.vote_file.restore_digest()

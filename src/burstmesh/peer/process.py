@@ -17,14 +17,16 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.peer import load_peer_config
+from burstmesh.directory.decisions import build_revocations
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import get_disk_error
-from burstmesh.directory.upgrades import Upgrade, load_upgrades
+from burstmesh.directory.upgrades import load_upgrades, record_upgrade
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.context import NodePorts, NodeSettings
+from burstmesh.mesh.decisions.commands import Upgrade
 from burstmesh.monitoring.dashboard import DashboardData
 from burstmesh.monitoring.load_meter import LoadMeter
 from burstmesh.monitoring.metrics_server import serve_metrics
@@ -36,8 +38,7 @@ from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import start_task
 from burstmesh.peer.control.client import lock_peer_directory
-from burstmesh.peer.control.server import ControlServer, RunningStore
-from burstmesh.peer.control.store import DecisionStore
+from burstmesh.peer.control.server import ControlServer
 from burstmesh.peer.core import PeerCore
 from burstmesh.peer.joining.founding import complete_founding, is_founding
 from burstmesh.peer.joining.server import GuestServer
@@ -45,8 +46,6 @@ from burstmesh.peer.member_notices import MemberNotices, compute_notice_key
 from burstmesh.peer.member_router import MemberRouter
 from burstmesh.peer.mesh_protocol import build_mesh_protocol
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
-from burstmesh.peer.revocation_copies import RevocationCopies, RevocationReplica
-from burstmesh.peer.startup_checks import load_merged_revocations
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.peer.worker_access import WorkerAccess
 from burstmesh.runtime import Link, LinkHandler
@@ -75,6 +74,7 @@ class Peer:
         dashboard.history.read_record = opened.stored.store.log.read_record
         self._dials: dict[str, Link] = {}
         self._errors: dict[str, str] = {}
+        self._pending_digest: str | None = None
 
     async def serve(self, runtime: AsyncioRuntime, metrics_url: str) -> str:
         """Return only for an upgrade, with the program that takes over."""
@@ -91,8 +91,9 @@ class Peer:
         protocol = build_mesh_protocol(stored.identity, opened.founders, opened.layout, founders_id)
         core = self._create_core()
         node, pool = core.node, core.pool
-        self._revocations = RevocationReplica(self._revocation_copies, node)
         self._workers.start_credential_renewal()
+        node.decisions.on_change.append(self._follow_decisions)
+        self._follow_decisions()
         self._notices = MemberNotices(
             node,
             transport,
@@ -117,15 +118,12 @@ class Peer:
                 not node.is_vote_only,
             )
             run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id + founders_id
-            upgrader = Upgrader(runtime, node, opened.own_member, run_id)
-            self._monitor.get_upgrade_offers = upgrader.get_offers
+            upgrader = Upgrader(runtime, node, run_id)
             self._monitor.relay_errors = network.relays.errors
             self._monitor.punch_errors = network.puncher.errors
             transport.create_note = upgrader.create_note
             transport.handle_note = upgrader.handle_note
-            # Before the node starts, so that no step commits without this lab's decisions.
-            decisions = RunningStore(directory, core, upgrader)
-            control = ControlServer(decisions, self._monitor.get_status, self._reload_decisions)
+            control = ControlServer(directory, node)
             transport.serve("member", protocol, node.links)
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._workers.pilots)
@@ -134,12 +132,9 @@ class Peer:
                 self._close_starting_socket()
                 node.start()
                 self._restore_vote_digest()
-                self._remove_legacy_files()
                 while True:
-                    decisions.report_lapse(opened.own_member)
-                    self._reload_decisions()
-                    if not control.lock.locked():
-                        self._revocations.save_merged_file(decisions.write_file)
+                    opened.check_directory_path()
+                    self._follow_decisions()
                     self._workers.update_pilots(node, pool)
                     if node.retention.is_idle and opened.budget.poll_disk_shortage():
                         node.retention.free_space()
@@ -166,15 +161,12 @@ class Peer:
         return [step for steps in self._node.faults.member_kept_steps.values() for step in steps]
 
     def _open_network(self) -> MemberNetwork:
-        opened, fork_id = self._opened, self._opened.stored.identity.fork_id
+        opened = self._opened
         network = self._network = MemberNetwork(
             opened.credential, opened.directory, opened.config.relays, opened.config.hole_punching
         )
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
-        self._guests.reload_invitations()
-        self._revocation_copies = RevocationCopies(opened.directory, fork_id)
-        network.transport.set_revocations(load_merged_revocations(self._revocation_copies))
         # A peer that only dials out still needs a port for its own machine's workers.
         address = opened.config.listen or "127.0.0.1:0"
         address = format_address(parse_address(address)[0], network.transport.listen(address))
@@ -202,7 +194,8 @@ class Peer:
             create_initial_state=opened.create_initial_state,
             get_wall_time=time.time,
             manifests=stored.corpus.added_streams.manifests,
-            save_approvals=opened.save_approvals,
+            request_file=opened.request_file,
+            save_request_file=opened.save_request_file,
             save_members=opened.save_members,
             pin_members=self._pin_members,
             on_commit=self._handle_commit,
@@ -211,7 +204,7 @@ class Peer:
         core = PeerCore(
             settings,
             ports,
-            self._workers.create_pool_setup(lambda *job: self._node.disk.submit(*job)),
+            self._workers.create_pool_setup(),
             opened.membership,
             stored.store,
             stored.restored,
@@ -245,12 +238,6 @@ class Peer:
             self._network.relays.set_members(members, membership.pinned_members_step)
         self._notices.check_members()
 
-    def _remove_legacy_files(self) -> None:
-        if self._node.ledger.is_synchronized:
-            self._node.disk.submit(self._opened.remove_legacy_files)
-        else:
-            self._runtime.call_later(POLL_INTERVAL_S, self._remove_legacy_files)
-
     def _restore_vote_digest(self) -> None:
         def schedule_next(_: None) -> None:
             self._runtime.call_later(POLL_INTERVAL_S, self._restore_vote_digest)
@@ -260,28 +247,28 @@ class Peer:
     def _record_upgrade(self, upgrade: Upgrade) -> bool:
         """Bypass the disk queue, which could finish the write after the majority has ended."""
         try:
-            DecisionStore(self._opened.directory).record_applied_upgrade(upgrade)
+            record_upgrade(self._opened.directory, upgrade)
         except InputError as error:
             self._warn_once("upgrade", error)
             return False
         logger.info("upgrading to version %s in %s", upgrade.new_version, upgrade.program)
         return True
 
-    def _reload_decisions(self) -> None:
-        self._reload_revocations()
-        self._guests.reload_invitations()
-
-    def _reload_revocations(self) -> None:
-        opened, transport = self._opened, self._network.transport
-        try:
-            revocations = self._revocations.update_copies()
-        except InputError as error:
-            self._warn_once("revocations", error)
-            revocations = transport.revocations
-        opened.check_directory_path()  # After the read, in which a moved file counts as empty.
-        transport.set_revocations(revocations)
-        if self._revocations.is_merged:
+    def _follow_decisions(self) -> None:
+        decisions = self._node.decisions
+        own = decisions.own
+        revocations = build_revocations(own.lab, self._opened.admitted_fork_ids)
+        self._network.transport.set_revocations(revocations)
+        if decisions.is_current:
             self._workers.admit_earlier_credentials()
+        self._guests.set_invitations(own.lab.invitations.values(), own.state.members)
+        approval = own.find_approval("amendments")
+        is_outstanding = approval and own.preview.is_outstanding(approval)
+        previous, self._pending_digest = self._pending_digest, None
+        if approval and is_outstanding:
+            self._pending_digest = approval.digest
+        elif approval and previous == approval.digest not in own.state.committed_at:
+            logger.warning("this lab's approval of amendments has lapsed without a majority")
 
     def _warn_once(self, subject: str, error: Exception) -> None:
         if self._errors.get(subject) != str(error):

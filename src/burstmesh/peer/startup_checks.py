@@ -17,10 +17,8 @@ from burstmesh.directory.amendments import read_committed_amendments
 from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.model.stage import Engine
-from burstmesh.net.credential import Credential, Revocations
+from burstmesh.net.credential import Credential
 from burstmesh.net.identity import load_member_credential
-from burstmesh.net.revocation_file import EMPTY_COPY, load_revocations
-from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.amended_plans import check_amended_memory
 from burstmesh.worker.planner import plan_memory
@@ -43,12 +41,6 @@ def find_own_member(directory: Path, credential: Credential, members: Sequence[M
     raise InputError(
         f"{directory / MEMBERS_FILE_NAME} does not list {credential.name} with certificate.pem"
     )
-
-
-def load_merged_revocations(copies: RevocationCopies) -> Revocations:
-    """A peer with other members waits for their copy of a corrupt file, and defers its pilots."""
-    contents = [*copies.load_checked_copies(), EMPTY_COPY]
-    return load_revocations(copies.directory, copies.fork_id, contents)
 
 
 def list_accepted_amendments(directory: Path, run: RunConfig) -> Amendments:

@@ -27,9 +27,10 @@ from numpy.typing import NDArray
 
 from burstmesh.config.run import RunConfig
 from burstmesh.directory.memory_budget import get_machine_memory_bytes, get_memory_limit_bytes
+from burstmesh.directory.volatile_files import get_vote_digest_path
 from burstmesh.memory import MemoryBudget, populate_pages
 from burstmesh.model.layout import Layout
-from burstmesh.peer.vote_digest import create_digest_directory, get_vote_digest_path
+from burstmesh.peer.vote_digest import create_digest_directory
 from burstmesh.storage.recovery import VerifyState
 from burstmesh.storage.store import RestoredState
 from burstmesh.training.state import TrainingState, list_array_sizes, map_chunks

@@ -1,15 +1,9 @@
-"""Decides when a peer executes the program that its lab has staged.
+"""Executes the program that a lab has staged, once the log has decided on its version.
 
-Peers report the version that they run and the one that they have staged, over their links and in
-refused handshakes, which work between any two versions. Reports expire, and are never stored.
-
-Once a majority has passed its step, each peer checks its program again, and is then *ready*. A
-ready peer refuses a withdrawal, and executes its program when a majority is ready too. A member
-that runs the new version counts as ready.
-
-A backup may have an upgrade that its lab has since withdrawn. The members' ledgers record that,
-but may be restored too. So an upgrade without its marker in /dev/shm is *suspended*: the peer does
-not offer it, and only follows a majority that already runs the new version.
+The first peers that upgrade can leave the others without a majority, and so without that entry.
+Refused handshakes work between any two versions, so they carry a note with the sender's version.
+A peer without a majority follows one that has upgraded by the log, or a majority that runs the
+staged version. Notes expire, and are never stored.
 """
 
 import contextlib
@@ -22,22 +16,17 @@ from concurrent.futures import Future
 
 import msgspec
 
-from burstmesh.config.approvals import get_approver_id
-from burstmesh.config.members import Member
-from burstmesh.directory.upgrades import Upgrade
+from burstmesh.config.members import get_approver_id
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.messages import UpgradeOffer, UpgradeReport, UpgradeState
+from burstmesh.mesh.decisions.commands import Position, Upgrade
 from burstmesh.mesh.node import MeshNode
 from burstmesh.runtime import Runtime
 
 VERSION_TIMEOUT_S = 60.0
 CHECK_INTERVAL_S = 60.0
 """An operator may update or repair the staged program at any time."""
-ANNOUNCEMENT_S = 1.0
-"""The interval of checks while an upgrade is due. The others learn of one before the next ends."""
-REPORT_LIFETIME_S = 15.0
-"""A ready member still counts while it starts its new program, so that all change together."""
+NOTE_LIFETIME_S = 15.0
 _WATCHDOG_COMMAND = ("/bin/sh", "-c", "read line; kill -s KILL 0")
 """Kills its process group at the end of its input. A parent-death signal would need a full fork."""
 
@@ -81,164 +70,100 @@ def start_version_check(program: str) -> Future[str]:
     return check
 
 
+class _Note(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag="UpgradeReport"):
+    """Every release reads it, so new fields must be optional and last."""
+
+    run_id: str
+    approver_id: str
+    version: str
+    offer: object = None
+    step: int
+    membership_step: int
+    member_ids: tuple[str, ...]
+    decided_until: Position = (0, 0)
+    """The end of the sender's log, if that has decided on `version`."""
+
+
 class Upgrader:
     def __init__(
         self,
         runtime: Runtime,
         node: MeshNode,
-        own_member: Member,
         run_id: str,
         start_check: Callable[[str], Future[str]] = start_version_check,
     ) -> None:
         """`run_id` tells a run from its forks, and from other meshes with the same keys."""
-        self.reported_version = node.settings.version
-        """That of the peer's next start, if its lab has gone back from the running one."""
         self._runtime, self._node, self._start_check = runtime, node, start_check
-        self._own_id, self._run_id = get_approver_id(own_member), run_id
-        self._reports: dict[str, tuple[UpgradeReport, float]] = {}
+        self._own_id, self._run_id = get_approver_id(node.membership.own_member), run_id
+        self._notes: dict[str, tuple[_Note, float]] = {}
         """Each other peer's latest one, and the time at which it expires."""
-        self._staged: Upgrade | None = None
-        self._sequence = 0
-        self._is_confirmed = False
-        """A majority has known of no withdrawal, or a member already runs the staged version."""
+        self._checked: tuple[Upgrade, bool] | None = None
+        """The staged upgrade of the latest check, and whether it was due."""
         self._check: Future[str] | None = None
         self._checked_at = -math.inf
         self._check_error: str | None = None
-        self._is_due = self._is_ready = self._is_suspended = False
-        node.on_upgrade_report = self._handle_report
-
-    def stage_upgrade(
-        self, upgrade: Upgrade | None, sequence: int, is_suspended: bool = False
-    ) -> None:
-        """None withdraws the staged one. Raise InputError if the others may rely on that."""
-        if self._is_ready and upgrade != self._staged:
-            raise InputError(
-                "too late: a majority has reached the step, and the peer has told the members "
-                "that it upgrades now; `burstmesh upgrade --withdraw` can go back afterwards"
-            )
-        self._staged, self._check, self._checked_at = upgrade, None, -math.inf
-        self._sequence, self._check_error = sequence, None
-        self._is_suspended = is_suspended
-        if upgrade and is_suspended:
-            logger.warning(
-                "the staged upgrade to version %s counts toward no majority, since this machine "
-                "has rebooted or upgrades.toml is from a backup; run `burstmesh upgrade` again",
-                upgrade.new_version,
-            )
-        if self._node.neighbors.received:
-            self._node.neighbors.broadcast(self._create_report())
 
     def poll_upgrade(self) -> Upgrade | None:
         """Call this about once a second. Return the upgrade if the peer must execute it now."""
         now = self._runtime.get_time()
-        self._reports = {key: entry for key, entry in self._reports.items() if entry[1] > now}
-        if self._staged and not self._is_ready:
-            self._check_withdrawal(self._staged)
-        if self._staged and self._is_suspended:
-            self._is_suspended = not self._has_majority(self._staged, ())
-        is_executable = (
-            self._staged and not self._is_suspended and self._advance_checks(self._staged, now)
-        )
-        if self._staged or any(report.offer for report in self._list_reports()):
-            self._node.neighbors.broadcast(self._create_report())
-        return self._staged if is_executable else None
-
-    def get_offers(self) -> dict[str, UpgradeOffer]:
-        """Return the staged upgrades by member name."""
-        offers = {r.approver_id: r.offer for r in (*self._list_reports(), self._create_report())}
-        members = self._node.membership.members
-        return {m.name: offer for m in members if (offer := offers.get(get_approver_id(m)))}
-
-    def create_note(self, remote_name: str) -> bytes:
-        return msgspec.json.encode(self._create_report())
-
-    def handle_note(self, note: bytes) -> None:
-        with contextlib.suppress(msgspec.DecodeError):
-            self._handle_report(msgspec.json.decode(note, type=UpgradeReport))
-
-    def _handle_report(self, report: UpgradeReport) -> None:
-        if report.run_id == self._run_id and report.approver_id != self._own_id:
-            self._reports[report.approver_id] = report, self._runtime.get_time() + REPORT_LIFETIME_S
-
-    def _list_reports(self) -> list[UpgradeReport]:
-        return [report for report, _ in self._reports.values()]
-
-    def _check_withdrawal(self, upgrade: Upgrade) -> None:
-        ledger, versions = self._node.ledger, [report.version for report in self._list_reports()]
-        self._is_confirmed |= ledger.is_current or upgrade.new_version in versions
-        if ledger.sequences.void_upgrades.get(self._own_id, 0) >= self._sequence:
-            logger.warning(
-                "ignoring the upgrade to version %s in upgrades.toml: this lab has withdrawn it",
-                upgrade.new_version,
+        upgrade = self._node.decisions.own.preview.upgrades.get(self._own_id)
+        if not upgrade or upgrade.old_version != self._node.settings.version:
+            return (
+                None  # If it has one, the peer has upgraded, or was started with another program.
             )
-            self.stage_upgrade(None, self._sequence)
-
-    def _advance_checks(self, upgrade: Upgrade, now: float) -> bool:
-        """Return whether a check has just passed while this peer and a majority were ready."""
-        is_due = self._has_passed_step(upgrade) and self._has_majority(upgrade, ("due", "ready"))
-        if is_due and not self._is_due:  # Only a check that starts from now on makes it ready.
-            self._check, self._checked_at = None, -math.inf
-        self._is_due = is_due
-        was_ready = self._is_ready = self._is_ready and is_due
-        if not self._check:
-            interval_s = ANNOUNCEMENT_S if is_due and not self._check_error else CHECK_INTERVAL_S
-            if now - self._checked_at >= interval_s:
-                self._check = self._start_check(upgrade.program)
-            return False
-        if not self._check.done():
-            return False
+        is_due = self._is_due(upgrade.new_version)
+        interval_s = 0.0 if is_due and not self._check_error else CHECK_INTERVAL_S
+        if self._checked != (upgrade, is_due) or not (
+            self._check or now < self._checked_at + interval_s
+        ):
+            self._checked, self._check = (upgrade, is_due), self._start_check(upgrade.program)
+        if not (self._check and self._check.done()):
+            return None
         error = _describe_failure(upgrade, self._check)
         if error and error != self._check_error:
             logger.warning("%s; run `burstmesh upgrade` again, or with --withdraw", error)
         self._check, self._checked_at, self._check_error = None, now, error
-        self._is_ready = is_due and not error
-        return was_ready and not error and self._has_majority(upgrade, ("ready",))
+        return upgrade if is_due and not error else None
 
-    def _has_passed_step(self, upgrade: Upgrade) -> bool:
-        steps = [self._node.catch_up.known_step, *(r.step for r in self._list_reports())]
-        return self._is_confirmed and (
-            max(steps) >= upgrade.step or self._has_majority(upgrade, ())
-        )
-
-    def _has_majority(self, upgrade: Upgrade, states: tuple[UpgradeState, ...]) -> bool:
-        """Count the members that run the new version, or offer it in one of `states`.
-
-        This peer counts unless `states` is empty.
-        """
-        node, reports, version = self._node, self._list_reports(), upgrade.new_version
-        member_ids = tuple(map(get_approver_id, node.membership.members))
-        # A refused peer misses the changes of members.
-        if newer := [report for report in reports if report.membership_step > node.membership.step]:
-            member_ids = max(newer, key=lambda report: report.membership_step).member_ids
-        elif not node.members.has_latest_members or node.membership.is_outdated:
-            return False
-        supporter_ids = {self._own_id} if states else set()
-        supporter_ids |= {
-            report.approver_id
-            for report in reports
-            if report.version == version
-            or (report.offer and report.offer.version == version and report.offer.state in states)
-        }
-        return len(supporter_ids.intersection(member_ids)) >= get_majority(len(member_ids))
-
-    def _get_state(self, upgrade: Upgrade) -> UpgradeState:
-        if self._check_error:
-            return "failed"
-        return "ready" if self._is_ready else "due" if self._has_passed_step(upgrade) else "staged"
-
-    def _create_report(self) -> UpgradeReport:
-        node, offer = self._node, None
-        if (staged := self._staged) and not self._is_suspended:
-            offer = UpgradeOffer(staged.step, staged.new_version, self._get_state(staged))
-        return UpgradeReport(
+    def create_note(self, remote_name: str) -> bytes:
+        node, state = self._node, self._node.decisions.own.preview
+        note = _Note(
             run_id=self._run_id,
             approver_id=self._own_id,
-            version=self.reported_version,
-            offer=offer,
+            version=node.settings.version,
             step=node.catch_up.known_step,
             membership_step=node.membership.step,
             member_ids=tuple(map(get_approver_id, node.membership.members)),
+            decided_until=state.position
+            if state.upgrade_version == node.settings.version
+            else (0, 0),
         )
+        return msgspec.json.encode(note)
+
+    def handle_note(self, content: bytes) -> None:
+        with contextlib.suppress(msgspec.DecodeError):
+            note = msgspec.json.decode(content, type=_Note)
+            if note.run_id == self._run_id and note.approver_id != self._own_id:
+                self._notes[note.approver_id] = note, self._runtime.get_time() + NOTE_LIFETIME_S
+
+    def _is_due(self, version: str) -> bool:
+        node, now = self._node, self._runtime.get_time()
+        has_majority = len(node.get_peers()) >= get_majority(len(node.membership.members))
+        state = node.decisions.own.preview
+        is_decided = state.upgrade_version == version
+        # A restored log may lack a reversion until the peer has recovered.
+        if node.decisions.is_current and (is_decided or has_majority):
+            return is_decided
+        notes = [note for note, expires_at in self._notes.values() if now < expires_at]
+        member_ids = tuple(map(get_approver_id, node.membership.members))
+        # A refused peer misses the changes of members.
+        if newer := [note for note in notes if note.membership_step > node.membership.step]:
+            member_ids = max(newer, key=lambda note: note.membership_step).member_ids
+        notes = [n for n in notes if n.version == version and n.approver_id in member_ids]
+        # A log that goes further than the sender's without that decision has its reversion.
+        known_position = (0, 0) if is_decided else state.position
+        has_decided = any(note.decided_until > known_position for note in notes)
+        return has_decided or len(notes) >= get_majority(len(member_ids))
 
 
 def _describe_failure(upgrade: Upgrade, check: Future[str]) -> str | None:

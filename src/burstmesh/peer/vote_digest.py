@@ -1,6 +1,6 @@
-"""The location of a peer's vote digest, on a file system that a reboot clears.
+"""A peer's vote digest, on a file system that a reboot clears.
 
-Beside it are the latest members.toml, approvals.json and hosts.json, which a restored backup lacks.
+Beside it is the latest members.toml, which a restored backup lacks.
 """
 
 import contextlib
@@ -12,9 +12,8 @@ from pathlib import Path
 
 from burstmesh.config.members import FOUNDERS_FILE_NAME, MEMBERS_FILE_NAME, load_membership_step
 from burstmesh.data.files import report_errors
-from burstmesh.directory.approval_files import LEDGER_FILE_NAME, load_ledger, save_ledger
 from burstmesh.directory.creation import CREATION_ID_FILE_NAME
-from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME
+from burstmesh.directory.volatile_files import find_digest_directory, get_vote_digest_path
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
 from burstmesh.net.identity import CERTIFICATE_FILE_NAME
@@ -29,33 +28,14 @@ MEMBER_ID_LINK_NAME = "member-id"
 ANCESTORS_FILE_NAME = "ancestors"
 DATA_ID_FILE_NAME = "data-id"
 """In `data/` an empty file that never changes, and beside the digest its inode and ctime."""
-_COPY_NAMES = (MEMBERS_FILE_NAME, LEDGER_FILE_NAME, FAULT_RECORDS_FILE_NAME)
 
 logger = logging.getLogger(__name__)
-
-
-def get_user_directory(user_id: int | None = None) -> Path:
-    return Path(f"/dev/shm/burstmesh-{os.geteuid() if user_id is None else user_id}")
 
 
 def create_private_directory(path: Path) -> None:
     path.mkdir(mode=0o700, exist_ok=True)
     if path.lstat().st_uid != os.geteuid():
         raise PermissionError(f"{path} belongs to another user")
-
-
-def get_vote_digest_path(peer_directory: Path) -> Path:
-    path_hash = hash_bytes(os.fsencode(peer_directory.resolve())).hex()[:32]
-    return get_user_directory() / path_hash
-
-
-def find_digest_directory(peer_directory: Path) -> Path | None:
-    """Return that of `peer_directory`, if it exists and no other user can have written it."""
-    path = get_vote_digest_path(peer_directory)
-    with contextlib.suppress(OSError):
-        if path.parent.lstat().st_uid == os.geteuid() and path.is_dir():
-            return path
-    return None
 
 
 def create_digest_directory(path: Path, peer_directory: Path) -> Path:
@@ -80,7 +60,6 @@ class MemberDigests:
         with report_errors(str(peer_directory / CREATION_ID_FILE_NAME)):
             self._creation_id = _read_creation_id(peer_directory)
         self._failed_copies: dict[str, Callable[[], None]] = {}
-        self._latest_copies: dict[str, Callable[[], None]] = {}
         self._member_id = f"{self._key_id}-{run_key.hex()}"
 
     def open_directory(self) -> DiskDirectory | None:
@@ -95,10 +74,9 @@ class MemberDigests:
             return None
 
     def remove_replaced_digest(self) -> None:
-        """Remove this path's digest if `data/` or the ledger has been restored since then."""
-        is_copy = not self._has_saved_data_id()
+        """Remove this path's digest if `data/` has been restored since then."""
         # `open_directory` refuses a parent of another user.
-        if self._list_paths() and (is_copy or self._is_ledger_outdated()):
+        if self._list_paths() and not self._has_saved_data_id():
             with report_errors(str(self._path)):
                 (self._path / VOTE_DIGEST_FILE_NAME).unlink(missing_ok=True)
 
@@ -127,18 +105,8 @@ class MemberDigests:
 
         self.write_copy(MEMBERS_FILE_NAME, write_members)
 
-    def copy_ledger(self) -> None:
-        """Record the approvals that this directory has saved, and may have acknowledged."""
-
-        def write_ledger() -> None:
-            if path := find_digest_directory(self._peer_directory):
-                save_ledger(path, load_ledger(self._peer_directory))
-
-        self.write_copy(LEDGER_FILE_NAME, write_ledger)
-
     def write_copy(self, name: str, write: Callable[[], None]) -> None:
         """Call `write`, which copies the file `name`. If it fails, keep it for a repeat."""
-        self._latest_copies[name] = write
         self._failed_copies.pop(name, None)
         try:
             write()
@@ -149,13 +117,6 @@ class MemberDigests:
         """No vote waits for the copies, so the peer calls this periodically."""
         for name, write in list(self._failed_copies.items()):
             self.write_copy(name, write)
-
-    def _is_ledger_outdated(self) -> bool:
-        """An idle peer's `data/` can equal its backup although the approvals have changed."""
-        with contextlib.suppress(InputError):
-            saved = load_ledger(self._path).sequences
-            return not load_ledger(self._peer_directory).sequences.includes(saved)
-        return True
 
     def _has_creation_id(self, path: Path) -> bool:
         """Return False if the members in `path` are of an earlier mesh with the same keys."""
@@ -192,11 +153,10 @@ class MemberDigests:
     def _create_directory(self) -> Path:
         path = create_digest_directory(self._path, self._peer_directory)
         if not self._is_members_path(path):  # Another member or run has used this path.
-            for name in (*_COPY_NAMES, MEMBER_ID_LINK_NAME):
+            for name in (MEMBERS_FILE_NAME, MEMBER_ID_LINK_NAME):
                 (path / name).unlink(missing_ok=True)
         if not self._has_creation_id(path):
-            for name in _COPY_NAMES:
-                (path / name).unlink(missing_ok=True)
+            (path / MEMBERS_FILE_NAME).unlink(missing_ok=True)
             (path / CREATION_ID_FILE_NAME).write_bytes(self._creation_id)
         with contextlib.suppress(FileExistsError):
             (path / MEMBER_ID_LINK_NAME).symlink_to(self._member_id)
@@ -206,9 +166,6 @@ class MemberDigests:
             )
         self.write_copy(DATA_ID_FILE_NAME, self._save_data_id)
         self.copy_latest_members()
-        self.copy_ledger()
-        if write_records := self._latest_copies.get(FAULT_RECORDS_FILE_NAME):
-            self.write_copy(FAULT_RECORDS_FILE_NAME, write_records)
         _remove_orphans(path.parent)
         return path
 

@@ -1,6 +1,5 @@
 """How a running peer launches its workers, and what it tells them and pilots."""
 
-from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -10,7 +9,6 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.run import RunConfig
-from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.launch.credential_renewer import CredentialRenewer
 from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.launch.launcher import Launcher, build_worker_environment
@@ -31,9 +29,6 @@ from burstmesh.peer.core import PoolSetup
 from burstmesh.peer.opened_peer import OpenedPeer
 from burstmesh.peer.startup_checks import (
     find_own_member,
-)
-from burstmesh.peer.vote_digest import (
-    find_digest_directory,
 )
 from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.context import AUDIT_WORKER_PREFIX
@@ -68,8 +63,7 @@ class WorkerAccess:
         if renewer:
             renewer.start(self._runtime, lambda: self._transport.revocations)
 
-    def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
-        """`submit_write` takes the arguments of `DiskQueue.submit`."""
+    def create_pool_setup(self) -> PoolSetup:
         runtime, opened, pool_config = self._runtime, self._opened, self._opened.config.pool
         return PoolSetup(
             pool_config,
@@ -83,12 +77,6 @@ class WorkerAccess:
                 self._prepare_model,
                 self._prepare_audit_launcher,
             ),
-            open_fault_records(
-                opened.directory,
-                submit_write,
-                partial(find_digest_directory, opened.directory),
-                opened.digests.write_copy,
-            ),
         )
 
     def start_credential_renewal(self) -> None:
@@ -99,7 +87,7 @@ class WorkerAccess:
     def update_pilots(self, node: MeshNode, pool: Pool) -> None:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
-        pool.manager.is_run_finished = node.completion.is_confirmed
+        pool.manager.is_run_finished = node.decisions.is_run_finished
         self.release_pilots(node)
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(create_host_plan(*fields))
@@ -108,7 +96,7 @@ class WorkerAccess:
 
     def release_pilots(self, node: MeshNode) -> None:
         """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
-        if node.completion.is_confirmed:
+        if node.decisions.is_run_finished:
             self.pilots.announce_finished_run()
 
     def _is_worker_deferred(self, certificate: RemoteCertificate) -> bool:

@@ -22,7 +22,7 @@ from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.local_worker import PrepareLauncher
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import PoolContext
-from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
+from burstmesh.pool.fault_records import FaultLedger, FaultRecords, FaultRecordStorage
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS
 from burstmesh.pool.probes import Probes
@@ -85,7 +85,7 @@ class Pool:
         self._listener = listener
         self._prepare_model = peer_compute.prepare_model
         self._peer_host = shared_memory.host
-        ledger = FaultLedger(runtime, fault_record_storage, self._reconcile_soon)
+        ledger = FaultLedger(fault_record_storage, self._reconcile_soon)
         launchers = (launcher, peer_compute.prepare_audit_launcher)
         self.manager = manager = WorkerManager(
             context, *launchers, shared_memory, ledger, self._reconcile_soon
@@ -232,9 +232,8 @@ class Pool:
     def get_status(self) -> PoolStatus:
         return build_status(self._services, self.steps)
 
-    def readmit_host(self, name: str | None) -> None:
-        """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
-        self.hosts.readmit_host(name)
+    def set_fault_records(self, records: FaultRecords) -> None:
+        self.hosts.set_records(records)
         self._reconcile_soon()
 
     def set_run(self, run: RunConfig) -> None:

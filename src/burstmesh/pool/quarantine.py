@@ -166,16 +166,13 @@ class HostMonitor:
         self._ledger.set_records(records.remove_quarantines(ended))
         self._report_distrust([worker.host], other_ids)
 
-    def merge_records(self, copy: FaultRecords) -> None:
-        """Adopt the exclusions of the other labs' `copy`."""
+    def set_records(self, records: FaultRecords) -> None:
+        """Adopt a readmission, or the exclusions of the log that a restored directory lacked."""
         earlier = self._ledger.records
-        self._ledger.set_records(merged := earlier.merge_copy(copy))
-        if names := merged.describe_new_exclusions(earlier):
-            logger.warning("hosts.json lacks the exclusion of %s, which other labs hold", names)
-            self._report_distrust(e.host for e in merged.exclusions if e not in earlier.exclusions)
-
-    def readmit_host(self, name: str | None) -> None:
-        self._ledger.set_records(self._ledger.records.readmit_host(name))
+        self._ledger.set_records(records)
+        if hosts := [r.host for r in records.exclusions if r not in earlier.exclusions]:
+            logger.warning("the log excludes host %s", ", ".join(host.name for host in hosts))
+            self._report_distrust(hosts)
 
     def _is_transfer_fault_proven(self, machine_id: str) -> bool:
         """Return whether it has many corrupt transfers, and two remain whichever other is faulty.

@@ -133,7 +133,7 @@ def _describe_wait(pool: PoolServices, step: PoolStep) -> str:
     if not manager.ledger.is_saved:
         return f"the disk: the fault record of a host is not saved yet{cause}"
     if manager.ledger.is_outdated():
-        return f"the other labs' copy of the excluded hosts{cause}"
+        return f"a member's copy of a lost record, which may exclude a host{cause}"
     for audit in step.auditor.audits:
         if (audit.failure or audit.terms.is_complete) and (
             reason := step.auditor.find_wait_reason(audit)

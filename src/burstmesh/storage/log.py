@@ -122,6 +122,11 @@ class RecordLog:
         """Return the logged control entries between the records of `step` and `step + 1`."""
         return self._control_entries.get(step, ())
 
+    def list_control_entries(self, first_step: int, last_step: int) -> list[ControlEntry]:
+        """Return those that follow the records of `first_step` to `last_step`, in log order."""
+        items = sorted(i for i in self._control_entries.copy().items() if i[0] >= first_step)
+        return [entry for step, entries in items if step <= last_step for entry in entries]
+
     def get_last_slot(self, step: int) -> SlotId:
         """Return the last logged slot of `step`. Its digest is 0 if that record is lost."""
         entries = self.get_control_entries(step)

@@ -4,7 +4,7 @@ import random
 import shutil
 from pathlib import Path
 
-from burstmesh.peer.vote_digest import get_vote_digest_path
+from burstmesh.directory.volatile_files import get_vote_digest_path
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.testbed.schedule import Kill
 

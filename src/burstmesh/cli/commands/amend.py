@@ -1,6 +1,5 @@
 """The `amend` command."""
 
-import contextlib
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -8,11 +7,11 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.amendments import find_first_change, format_amendments, is_equivalent
-from burstmesh.config.approvals import (
-    AmendmentApproval,
-    MemberApproval,
-    get_amendments_digest,
+from burstmesh.config.amendments import (
+    find_first_change,
+    format_amendments,
+    hash_amendments,
+    is_equivalent,
 )
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config, load_run_source
@@ -22,7 +21,7 @@ from burstmesh.version import get_version
 
 if TYPE_CHECKING:
     from burstmesh.directory.amendments import CommittedAmendments
-    from burstmesh.mesh.messages import UpgradeOffer
+    from burstmesh.mesh.decisions.commands import Position
 
 app = typer.Typer()
 
@@ -62,12 +61,12 @@ def approve_amendments(
 def _approve_run_config(peer_directory: Path) -> None:
     from burstmesh.data.corpus import open_corpus
     from burstmesh.directory import amendments as files
-    from burstmesh.directory.approval_files import load_amendment_approval
+    from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.digest_comments import check_inherited_tokens, remove_replaced_digests
     from burstmesh.directory.members import read_membership
     from burstmesh.directory.unconfirmed_mark import remove_unconfirmed_mark
 
-    run, previous = load_run_source(peer_directory), load_amendment_approval(peer_directory)
+    run, previous = load_run_source(peer_directory), files.find_amendment_approval(peer_directory)
     committed = files.read_committed_amendments(peer_directory, counts_vote=True)
     if not (run.amendments or committed.amendments or previous or files.is_fork(peer_directory)):
         raise InputError(f"{peer_directory / 'run.toml'} has no [[amendments]] to approve")
@@ -78,10 +77,11 @@ def _approve_run_config(peer_directory: Path) -> None:
         committed,
         lambda: open_corpus(run, peer_directory / "manifest.bin"),
     )
+    base = read_decisions(peer_directory).state.position
     committed = files.refresh_committed_amendments(peer_directory, committed, approved)
-    known = committed.amendments + (previous.amendments if previous else ())
+    known = committed.amendments + ((previous and previous.amendments) or ())
     check_inherited_tokens(peer_directory / "run.toml", approved, known)
-    _approve_list(peer_directory, committed, approved, member_count)
+    _approve_list(peer_directory, committed, base, approved, member_count)
     remove_unconfirmed_mark(peer_directory / "run.toml")
     remove_replaced_digests(peer_directory / "run.toml", approved)
 
@@ -89,122 +89,106 @@ def _approve_run_config(peer_directory: Path) -> None:
 def _approve_digest(peer_directory: Path, digest: str) -> None:
     from burstmesh.cli.commands.members import approve_member_list
     from burstmesh.directory.amendments import CommittedAmendments
-    from burstmesh.directory.pending_changes import read_pending_changes
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.directory.members import read_membership
+    from burstmesh.mesh.decisions.commands import ApproveAmendments, ApproveMembers
 
-    history, members, changes = read_pending_changes(peer_directory)
-    match next((change.approval for change in changes if change.digest == digest), None):
-        case AmendmentApproval(amendments=amendments):
-            committed = CommittedAmendments(history.step, history.amendments)
-            _approve_list(peer_directory, committed, amendments, len(members))
-        case MemberApproval(membership_step=membership_step, members=new_members):
-            approve_member_list(
-                peer_directory, membership_step, members, new_members, is_joined=True
-            )
-        case None:
+    state, members = read_decisions(peer_directory).preview, read_membership(peer_directory)[1]
+    changes = {change.digest: change for change, _ in state.list_pending_changes()}
+    match changes.get(digest):
+        case ApproveAmendments(amendments=amendments):
+            committed = CommittedAmendments(state.position[0], state.amendments)
+            _approve_list(peer_directory, committed, state.position, amendments or (), len(members))
+        case ApproveMembers(base=(step, _), members=new_members):
+            approve_member_list(peer_directory, step, members, new_members, is_joined=True)
+        case _ if digest in state.committed_at:
+            print(f"change {digest} has been committed without this lab's approval")
+        case _:
             raise InputError(
-                f"no pending change has digest {digest!r} as of step {history.step}; "
-                f"the pending ones are: {', '.join(change.digest for change in changes) or 'none'}"
+                f"no pending change has digest {digest!r} as of step {state.position[0]}; "
+                f"the pending ones are: {', '.join(changes) or 'none'}"
                 "; an upgrade needs `burstmesh upgrade` with this lab's --program"
             )
 
 
 def _approve_list(
-    peer_directory: Path, committed: "CommittedAmendments", approved: Amendments, member_count: int
+    peer_directory: Path,
+    committed: "CommittedAmendments",
+    base: "Position",
+    approved: Amendments,
+    member_count: int,
 ) -> None:
-    from burstmesh.config.peer import load_peer_config
-    from burstmesh.directory import amendments as files
-    from burstmesh.directory.approval_files import load_amendment_approval
+    """`base` is the end of the log that `committed` has been compared with."""
+    from burstmesh.cli.decisions import log_decision
+    from burstmesh.directory.decisions import read_decisions
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.control.client import submit_approval
+    from burstmesh.mesh.decisions.commands import ApproveAmendments
     from burstmesh.worker.amended_plans import check_amended_memory
 
     run = replace(load_run_source(peer_directory), amendments=approved)
     cap_bytes = load_peer_config(peer_directory).launcher.memory_cap_bytes
     check_amended_memory(run, committed.amendments, cap_bytes)
-    previous = load_amendment_approval(peer_directory)
-    files.save_amendment_approval(peer_directory, committed, approved, submit_approval)
-    history = files.read_amendment_history(peer_directory)
-    # The operator knowingly revokes a previous list that was committed, or voted for, before.
-    known_lists = (approved, committed.amendments)
-    if previous and not any(is_equivalent(previous.amendments, known) for known in known_lists):
-        is_committed_since = any(
-            step >= committed.step and is_equivalent(previous.amendments, amendments)
-            for step, amendments in history.changes.items()
-        )
-        if previous.is_outstanding(history) or is_committed_since:
-            _confirm_withdrawal(peer_directory, previous, is_replaced=True)
+    fork_step = read_decisions(peer_directory).state.fork_step or 0
+    known_step = max(committed.step, fork_step)
+    approval = ApproveAmendments.from_list(max(base, (known_step, 0)), approved)
+    log_decision(peer_directory, approval)
     if (first_step := find_first_change(committed.amendments, approved)) is None:
         print("the approved amendments are already committed")
         return
     print(_describe_difference(committed.amendments, approved, ("Revoked", "Approved")))
-    known_step = max(committed.step, history.fork_step or 0)
+    if read_decisions(peer_directory).state.committed_at.get(approval.digest, base) > base:
+        print(
+            f"A majority has approved the list with digest {approval.digest}, so it is committed."
+        )
+        return
     if first_step <= known_step:
         print(
             f"This lab has not yet fetched the fork's step {known_step}. The approval counts only "
             f"if the parent had the same amendments with from_step up to {known_step}."
         )
-    last_step = run.last_step
-    outcome = "This commits with the next step"
-    if last_step <= known_step:
+    outcome = "This commits"
+    if run.last_step <= known_step:
         outcome = f"No further step commits, and the run ends at step {known_step},"
     print(
-        f"{outcome} after {get_majority(member_count)} of the {member_count} "
-        f"members have approved the list with digest {get_amendments_digest(approved)}. "
+        f"{outcome} once {get_majority(member_count)} of the {member_count} "
+        f"members have approved the list with digest {approval.digest}. "
         f"It lapses if step {max(first_step, known_step + 1)} commits first."
     )
 
 
 def _print_pending_changes(peer_directory: Path) -> None:
-    from burstmesh.directory.members import describe_change
-    from burstmesh.directory.pending_changes import read_pending_changes
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.directory.members import describe_change, read_membership
     from burstmesh.mesh.consensus.paxos import get_majority
+    from burstmesh.mesh.decisions.commands import ApproveMembers
 
-    history, members, changes = read_pending_changes(peer_directory)
-    upgrades, problem = _fetch_staged_upgrades(peer_directory)
-    print(f"Pending as of step {history.step}: {len(changes) + len(upgrades)}")
+    own, members = read_decisions(peer_directory), read_membership(peer_directory)[1]
+    changes, upgrades = own.preview.list_pending_changes(), own.preview.list_staged_upgrades()
+    upgrades = {
+        version: staged
+        for version, staged in upgrades.items()
+        if any(upgrade.old_version == get_version() for upgrade in staged.values())
+    }
+    print(f"Pending as of step {own.state.position[0]}: {len(changes) + len(upgrades)}")
 
-    def print_tally(label: str, names: list[str]) -> None:
-        print(
-            f"\n{label}  approved by {len(names)} of {len(members)}, "
-            f"needs {get_majority(len(members))}: {', '.join(names)}"
-        )
+    def print_tally(label: str, names: list[str], needed_count: int) -> None:
+        tally = f"approved by {len(names)} of {len(members)}, needs {needed_count}"
+        print(f"\n{label}  {tally}: {', '.join(names)}")
 
-    for digest, approval, names in changes:
-        print_tally(digest, names)
-        match approval:
-            case AmendmentApproval(amendments=amendments):
-                text = _describe_difference(history.amendments, amendments, ("Revokes", "Adds"))
-                print(text or "Keeps the committed amendments.")
-            case MemberApproval():
-                print(f"Members: {describe_change(members, approval.members)}")
-    for version, offers in upgrades.items():
-        print_tally(version, list(offers))
-        steps = " or ".join(map(str, sorted({offer.step for offer in offers.values()})))
+    for change, names in changes:
+        print_tally(change.digest, names, get_majority(len(members)))
+        if isinstance(change, ApproveMembers):
+            print(f"Members: {describe_change(members, change.members)}")
+        else:
+            lists = own.state.amendments, change.amendments or ()
+            text = _describe_difference(*lists, ("Revokes", "Adds"))
+            print(text or "Keeps the committed amendments.")
+    for version, staged in upgrades.items():
+        print_tally(version, list(staged), own.state.upgrade_quorum)
+        steps = " or ".join(map(str, sorted({upgrade.step for upgrade in staged.values()})))
         print(f"Upgrades to version {version} after step {steps}.")
-        if problem:
-            print(f"Cannot tell which other labs have staged it: {problem}")
-        if names := [name for name, offer in offers.items() if offer.state == "failed"]:
-            print(f"Not counted, since their peers cannot execute it: {', '.join(names)}")
-
-
-def _fetch_staged_upgrades(path: Path) -> tuple[dict[str, dict[str, "UpgradeOffer"]], str]:
-    """Return them by version and member name, and why only this lab's is known, if so."""
-    from burstmesh.directory.upgrades import load_upgrades
-    from burstmesh.mesh.messages import UpgradeOffer
-    from burstmesh.monitoring.status import fetch_status
-
-    offers, problem = {}, ""
-    try:
-        offers = fetch_status(path).approvals.upgrades
-    except InputError as error:
-        problem = str(error)
-        if staged := load_upgrades(path).get_staged(get_version()):
-            offer = UpgradeOffer(staged.step, staged.new_version, "staged")
-            offers = {load_peer_config(path).name: offer}
-    upgrades: dict[str, dict[str, UpgradeOffer]] = {}
-    for name, offer in offers.items():
-        upgrades.setdefault(offer.version, {})[name] = offer
-    return upgrades, problem
+    if own.unlogged_requests and (changes or upgrades):
+        print("\nThis includes decisions of this lab that are not logged yet.")
 
 
 def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, str]) -> str:
@@ -216,78 +200,27 @@ def _describe_difference(old: Amendments, new: Amendments, headings: tuple[str, 
 
 
 def _withdraw_approval(peer_directory: Path) -> None:
-    from burstmesh.cli.withdrawal import submit_withdrawal
-
-    approvals = _select_withdrawn(peer_directory)
-    if not approvals:
-        raise InputError(f"{peer_directory} has no approval to withdraw")
-    for approval in approvals:
-        if isinstance(approval, MemberApproval) or not _keep_revocation(peer_directory, approval):
-            submit_withdrawal(peer_directory, approval)
-    for approval in approvals:
-        if isinstance(approval, MemberApproval) or approval.is_change:
-            _confirm_withdrawal(peer_directory, approval)
-        else:
-            print("Withdrew the approval, which changed nothing.")
-
-
-def _keep_revocation(peer_directory: Path, approval: AmendmentApproval) -> bool:
-    """Replace `approval` of another extension with the list that has ended the run, if one has."""
-    from burstmesh.directory import amendments as files
-    from burstmesh.peer.control.client import submit_approval
-
-    history = files.read_amendment_history(peer_directory)
-    ending_list = None
-    with contextlib.suppress(InputError):  # An invalid file must not prevent a withdrawal.
-        ending_list = files.read_ending_list(peer_directory, history)
-    if (
-        ending_list is None
-        or not approval.is_outstanding(history)
-        or is_equivalent(approval.amendments, ending_list)
-        or find_first_change(history.amendments, approval.amendments) != history.step + 1
-    ):
-        return False
-    committed = files.CommittedAmendments(history.step, history.amendments)
-    files.save_amendment_approval(peer_directory, committed, ending_list, submit_approval)
-    print(
-        f"The committed extension from step {history.step + 1} stays revoked. "
-        "Repeat --withdraw to withdraw this lab's revocation too."
-    )
-    return True
-
-
-def _select_withdrawn(peer_directory: Path) -> list[AmendmentApproval | MemberApproval]:
     """`--approve` also joins a change of members, so that is included if it was approved last."""
-    from burstmesh.directory.amendments import read_amendment_history
-    from burstmesh.directory.approval_files import (
-        JOINED_DIGEST_FILE_NAME,
-        load_amendment_approval,
-        load_member_approval,
-    )
-    from burstmesh.directory.members import read_membership
+    from burstmesh.cli.decisions import withdraw_approval
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.mesh.decisions.commands import ApproveMembers
 
-    listed, members = load_amendment_approval(peer_directory), load_member_approval(peer_directory)
-    path = peer_directory / JOINED_DIGEST_FILE_NAME
-    is_joined = members and path.exists() and path.read_bytes() == members.digest.encode()
-    if (
-        not (members and is_joined)
-        or members.is_withdrawn
-        or (listed and listed.sequence > members.sequence)
-    ):
-        return [listed] if listed else []
-    history = read_amendment_history(peer_directory)
-    if not (listed and listed.is_change and listed.is_outstanding(history)):
-        return [members]
-    is_pending = members.is_outstanding(read_membership(peer_directory)[0])
-    return [listed, members] if is_pending else [listed]
-
-
-def _confirm_withdrawal(
-    peer_directory: Path, approval: AmendmentApproval | MemberApproval, is_replaced: bool = False
-) -> None:
-    from burstmesh.cli.withdrawal import confirm_withdrawal
-
-    confirm_withdrawal(peer_directory, approval, is_replaced)
+    own = read_decisions(peer_directory)
+    listed, members = own.find_approval("amendments"), own.find_approval("members")
+    approvals = [a for a in own.preview.approvals.values() if a is listed or a is members]
+    last = approvals[-1] if approvals else None
+    if isinstance(last, ApproveMembers) and last.is_joined:
+        outstanding = [a for a in (listed, last) if a and own.preview.is_outstanding(a)]
+        selected = outstanding or [last]
+    elif listed:
+        selected = [listed]
+    else:
+        raise InputError(
+            f"{peer_directory} has no approval to withdraw; if it is from a backup, repeat this "
+            "command once its peer has recovered"
+        )
+    for approval in selected:
+        withdraw_approval(peer_directory, approval)
 
 
 def _subtract(amendments: Amendments, others: Amendments) -> Amendments:
@@ -295,28 +228,18 @@ def _subtract(amendments: Amendments, others: Amendments) -> Amendments:
 
 
 def _print_amendments(peer_directory: Path) -> None:
-    from burstmesh.directory.amendments import (
-        check_latest_amendments,
-        read_amendment_history,
-        read_ending_list,
-    )
-    from burstmesh.directory.approval_files import load_amendment_approval
+    from burstmesh.directory.amendments import check_latest_amendments, read_reported_amendments
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.mesh.decisions.commands import format_digest
 
-    history = read_amendment_history(peer_directory)
-    step, committed = history.step, history.amendments
-    if (ending_list := read_ending_list(peer_directory, history)) is not None:
-        committed = ending_list
-        print(f"# A majority has revoked the extension from step {step + 1}.")
+    step, committed = read_reported_amendments(peer_directory)
     print(f"# Committed as of step {step}: {len(committed)}{format_amendments(committed)}".strip())
-    approval = load_amendment_approval(peer_directory)
-    if approval and not (approval.is_withdrawn or is_equivalent(approval.amendments, committed)):
-        is_outstanding = approval.is_outstanding(history)
-        outcome = "waits for a majority" if is_outstanding else "has lapsed or been superseded"
-        has_committed = any(
-            is_equivalent(approval.amendments, amendments)
-            for step, amendments in history.changes.items()
-            if step > (approval.base_step or 0)
-        )
-        if is_outstanding or not has_committed:
-            print(f"# This lab's approval of another list {outcome}.")
+    own = read_decisions(peer_directory)
+    if approval := own.find_approval("amendments"):
+        is_change = approval.digest != format_digest(hash_amendments(committed))
+        has_committed = own.state.committed_at.get(approval.digest, (-1, 0)) >= approval.base
+        if is_change and own.preview.is_outstanding(approval):
+            print("# This lab's approval of another list waits for a majority.")
+        elif is_change and not has_committed:
+            print("# This lab's approval of another list has lapsed or been superseded.")
     check_latest_amendments(peer_directory)

@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -35,11 +36,11 @@ def manage_credentials(
     ] = False,
 ) -> None:
     """Issue or revoke credentials with which `burstmesh worker` can join this peer's pool only."""
+    from burstmesh.cli.decisions import log_decision
     from burstmesh.config.peer import LISTEN_ADVICE, is_peer_directory, load_peer_config
     from burstmesh.durable_files import replace_file
+    from burstmesh.mesh.decisions.commands import RevokeAll
     from burstmesh.net.identity import issue_worker_token, load_member_credential
-    from burstmesh.peer.control.client import submit_request
-    from burstmesh.peer.control.requests import RevokeCredentials
 
     if not (output or revoke or revoke_all):
         raise InputError("give --output, --revoke or --revoke-all")
@@ -50,12 +51,12 @@ def manage_credentials(
         credential = _read_credential("--revoke", revoke)
         if not credential or credential.peer_certificate != member.certificate:
             raise InputError(f"--revoke {revoke} is not a credential for the pool of {member.name}")
-        submit_request(peer_directory, RevokeCredentials(credential))
+        _revoke_credential(peer_directory, credential)
         print(f"{revoke}: revoked in the pool of {member.name}")
         with suppress(InputError):  # The revocation is recorded either way.
             _warn_of_other_issuer(peer_directory, revoke, credential)
     if revoke_all:
-        submit_request(peer_directory, RevokeCredentials(None))
+        log_decision(peer_directory, RevokeAll.draw_generation())
         print(f"all worker credentials that {member.name} has issued so far are revoked")
     if output:
         generation = _load_generation(peer_directory)
@@ -69,13 +70,26 @@ def manage_credentials(
             print(f"warning: {LISTEN_ADVICE}", file=sys.stderr)
 
 
-def _load_generation(peer_directory: Path) -> int:
-    from burstmesh.net import revocation_file
-    from burstmesh.peer.directory_owner import find_other_owner
-    from burstmesh.peer.revocation_copies import RevocationCopies
+def _revoke_credential(peer_directory: Path, credential: "Credential") -> None:
+    from burstmesh.cli.decisions import log_decision
+    from burstmesh.mesh.decisions.commands import Revocation, Revoke
+    from burstmesh.net import identity
 
-    copies = RevocationCopies(peer_directory).load_checked_copies(find_other_owner(peer_directory))
-    return revocation_file.load_revocations(peer_directory, copies=copies).generation
+    certificate = credential.certificate
+    expiry = identity.get_certificate_expiry(certificate)
+    if lifetime := identity.get_renewal_lifetime(certificate):
+        # The peer renews the credential until it has this request.
+        expiry = datetime.now(UTC) + lifetime + timedelta(days=1)
+    generation = int(identity.get_revocation_attributes(certificate).get("generationQualifier", 0))
+    digest = identity.get_credential_digest(certificate)
+    revocations = {digest: Revocation(generation, expiry.timestamp())}
+    log_decision(peer_directory, Revoke(revocations=revocations))
+
+
+def _load_generation(peer_directory: Path) -> int:
+    from burstmesh.directory.decisions import read_decisions
+
+    return read_decisions(peer_directory).lab.generation
 
 
 def _warn_of_other_issuer(peer_directory: Path, path: Path, credential: "Credential") -> None:

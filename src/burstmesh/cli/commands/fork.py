@@ -39,10 +39,9 @@ def fork_directory(
     """Write a new run that continues from a kept step. DIR is unchanged."""
     from burstmesh.config.peer import is_peer_directory
     from burstmesh.directory.fork import fork_run
-    from burstmesh.peer.vote_digest import find_digest_directory
 
     check_local_path(target, "--dir")
-    notes = fork_run(directory, step, target, name, fetches, find_digest_directory, members_path)
+    notes = fork_run(directory, step, target, name, fetches, members_path)
     print(f"{target} continues after step {step}; an amendment can have from_step = {step + 1}")
     if is_peer_directory(target):
         print("It refuses its parent's worker credentials; `burstmesh credential` writes new ones.")

@@ -33,7 +33,7 @@ def join_with_token(
     timeout_s: Annotated[int, typer.Option(min=0, help="How long to seek the inviter.")] = 60,
 ) -> None:
     """Make this lab's key, submit its certificate, and fetch the run. It can be repeated."""
-    from burstmesh.directory.approval_files import load_own_member
+    from burstmesh.directory.decisions import load_own_member
     from burstmesh.directory.members import describe_member
     from burstmesh.peer.joining.client import join_mesh
 

@@ -7,8 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from burstmesh.cli.arguments import PeerDirectory
-from burstmesh.config.approvals import AnyApproval, MemberApproval, get_members_digest
-from burstmesh.config.members import MEMBERS_FILE_NAME, Member, changes_lone_status, load_members
+from burstmesh.config.members import MEMBERS_FILE_NAME, Member, load_members
 from burstmesh.errors import InputError
 
 app = typer.Typer()
@@ -27,8 +26,9 @@ CERTIFICATE_OPTION = typer.Option(metavar="FILE", help="The certificate.pem that
 @subcommands.command("list")
 def list_members(peer_directory: PeerDirectory) -> None:
     """Print the committed members, and the change that this lab has approved."""
-    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.members import describe_change, describe_member, read_membership
+    from burstmesh.mesh.decisions.commands import ApproveMembers
 
     membership_step, members = read_membership(peer_directory)
     addresses = {m.name: m.address for m in load_members(peer_directory / MEMBERS_FILE_NAME)}
@@ -36,12 +36,8 @@ def list_members(peer_directory: PeerDirectory) -> None:
         address = addresses.get(member.name, member.address)
         note = f"  ({MEMBERS_FILE_NAME} has {address} instead)" * (address != member.address)
         print(describe_member(member) + note)
-    approval = load_member_approval(peer_directory)
-    if (
-        approval
-        and approval.is_outstanding(membership_step)
-        and not changes_lone_status(members, approval.members)
-    ):
+    approval = read_decisions(peer_directory).find_approval("members")
+    if isinstance(approval, ApproveMembers) and approval.base == (membership_step, 0):
         print(f"approved here, not committed yet: {describe_change(members, approval.members)}")
 
 
@@ -95,20 +91,16 @@ def replace_member(
 
 @subcommands.command("withdraw")
 def withdraw_approval(peer_directory: PeerDirectory) -> None:
-    """Withdraw this lab's approval of a change that has not been proposed yet."""
-    from burstmesh.cli.withdrawal import submit_withdrawal
-    from burstmesh.directory.approval_files import load_member_approval
+    """Withdraw this lab's approval of a change that has not been committed yet."""
+    from burstmesh.cli import decisions
+    from burstmesh.directory.decisions import read_decisions
 
-    approval = submit_withdrawal(peer_directory, load_member_approval(peer_directory))
-    _confirm_withdrawal(peer_directory, approval)
-
-
-def _confirm_withdrawal(
-    peer_directory: Path, approval: AnyApproval, is_replaced: bool = False
-) -> None:
-    from burstmesh.cli.withdrawal import confirm_withdrawal
-
-    confirm_withdrawal(peer_directory, approval, is_replaced)
+    if not (approval := read_decisions(peer_directory).find_approval("members")):
+        raise InputError(
+            f"{peer_directory} has no approval to withdraw; if it is from a backup, repeat this "
+            "command once its peer has recovered"
+        )
+    decisions.withdraw_approval(peer_directory, approval)
 
 
 def _load_certificate(path: Path, name: str) -> str:
@@ -121,25 +113,20 @@ def _load_certificate(path: Path, name: str) -> str:
 
 
 def _find_joined_lab(peer_directory: Path, name: str) -> Member:
-    """The ledger lacks this lab's own guest only if another change was pending at its `join`."""
-    from burstmesh.directory.invitations import load_invitations
+    """No pending change has this lab's own guest if another one was pending at its `join`."""
+    from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.members import is_removed_member
-    from burstmesh.directory.pending_changes import read_pending_changes
-    from burstmesh.peer.directory_owner import call_for_users, find_other_owner
-    from burstmesh.peer.token_markers import is_suspended
+    from burstmesh.mesh.decisions.commands import ApproveMembers
 
-    approvals = [change.approval for change in read_pending_changes(peer_directory).changes]
-    lists = [approval.members for approval in approvals if isinstance(approval, MemberApproval)]
+    own = read_decisions(peer_directory)
+    lists = [
+        c.members for c, _ in own.preview.list_pending_changes() if isinstance(c, ApproveMembers)
+    ]
     candidates = {member for members in lists for member in members if member.name == name}
-    invitation = load_invitations(peer_directory).get(name)
+    invitation = own.lab.invitations.get(name)
     guest = invitation.redemption.member if invitation and invitation.redemption else None
     if invitation and not (guest and is_removed_member(peer_directory, guest.certificate)):
         # The key of a pending change may be that of a token which this lab has replaced.
-        if all(call_for_users(lambda: is_suspended(invitation), find_other_owner(peer_directory))):
-            raise InputError(
-                f"this lab's token for {name} is suspended until `burstmesh invite --resume`; or "
-                "see `burstmesh amend --pending`, or give --certificate"
-            )
         if not guest:
             raise InputError(
                 f"no key has used this lab's latest token for {name}; wait for its `join`, or see "
@@ -185,18 +172,14 @@ def approve_member_list(
     new_members: tuple[Member, ...],
     is_joined: bool = False,
 ) -> None:
-    from burstmesh.directory.approval_files import load_member_approval
+    from burstmesh.cli.decisions import log_decision
     from burstmesh.directory.members import create_member_approval, describe_change
     from burstmesh.mesh.consensus.paxos import get_majority
-    from burstmesh.peer.control.client import submit_approval
 
-    previous = load_member_approval(peer_directory)
     approval = create_member_approval(peer_directory, membership_step, members, new_members)
-    submit_approval(peer_directory, approval, is_joined)
-    if previous and previous.is_outstanding(membership_step) and previous.members != new_members:
-        _confirm_withdrawal(peer_directory, previous, is_replaced=True)
+    log_decision(peer_directory, replace(approval, is_joined=is_joined))
     print(
         f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
         f"{get_majority(len(members))} of the {len(members)} members have approved the change "
-        f"with digest {get_members_digest(new_members)}."
+        f"with digest {approval.digest}."
     )

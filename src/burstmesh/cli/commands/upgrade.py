@@ -26,9 +26,10 @@ def stage_upgrade(
         bool, typer.Option("--withdraw", help="Stay with this version, or go back to it.")
     ] = False,
 ) -> None:
-    """Stage another version, to which the peer changes together with a majority."""
-    from burstmesh.peer.control.client import submit_request
-    from burstmesh.peer.control.requests import StageUpgrade
+    """Stage another version, to which the peer changes together with the other members."""
+    from burstmesh.cli.decisions import log_decision
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.mesh.decisions.commands import StageUpgrade, Upgrade
     from burstmesh.peer.upgrade import get_program_version
 
     if is_withdrawal and not (program or step):
@@ -37,26 +38,33 @@ def stage_upgrade(
     if is_withdrawal or not (program and step):
         raise InputError("give either --program and --step, or --withdraw")
     new_version = get_program_version(path := os.path.abspath(program))
-    submit_request(peer_directory, StageUpgrade(step, new_version, path))
+    upgrade = Upgrade(step=step, old_version=get_version(), new_version=new_version, program=path)
+    log_decision(peer_directory, StageUpgrade(upgrade=upgrade))
+    state = read_decisions(peer_directory).state
     print(
-        f"The peer changes to version {new_version} once step {step} is committed and the running "
-        "peers of a majority have staged that version. `burstmesh amend --pending` shows the tally."
+        f"The peer changes to version {new_version} once step {step} is committed and "
+        f"{state.upgrade_quorum} of the {len(state.members)} members have staged that version. "
+        "`burstmesh amend --pending` shows the tally."
     )
 
 
 def _withdraw_upgrade(peer_directory: Path) -> None:
-    from burstmesh.directory.upgrades import load_upgrades
-    from burstmesh.peer.control.client import submit_request
-    from burstmesh.peer.control.requests import WithdrawUpgrade
+    from burstmesh.cli.decisions import log_decision
+    from burstmesh.config.members import get_approver_id
+    from burstmesh.directory.decisions import read_decisions
+    from burstmesh.directory.upgrades import load_upgrades, revert_upgrades
+    from burstmesh.mesh.decisions.commands import StageUpgrade
 
-    upgrades, version = load_upgrades(peer_directory), get_version()
-    is_applied = upgrades.is_replaced(version)
-    if not (upgrades.staged or is_applied):
+    own, version = read_decisions(peer_directory), get_version()
+    staged = own.preview.upgrades.get(get_approver_id(own.member))
+    is_applied = load_upgrades(peer_directory).is_replaced(version)
+    if not (is_applied or (staged and staged.old_version == version)):
         raise InputError(
             f"{peer_directory} has no upgrade to withdraw; "
             "to go back, run this command with the earlier version"
         )
-    submit_request(peer_directory, WithdrawUpgrade(version, is_applied))
+    log_decision(peer_directory, StageUpgrade(upgrade=None, is_reversion=is_applied))
     print("Withdrew the upgrade.")
     if is_applied:
+        revert_upgrades(peer_directory, version)
         print(f"The peer has already upgraded. Restart it with version {version}.")

@@ -9,13 +9,14 @@ A fencing peer submits a `Fence`. See mesh/consensus/recovery.py.
 import math
 from collections.abc import Callable, Mapping
 from functools import partial
-from typing import TypeAlias
 
 import msgspec
 
+from burstmesh.config.amendments import MAX_LIST_BYTES
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import get_majority
 from burstmesh.mesh.consensus.recovery import has_recovery_quorum
+from burstmesh.mesh.decisions.commands import Command, Decision, Fence, decode_command
 from burstmesh.mesh.messages import ControlEntries, FetchEntries, Heartbeat, Submit
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.disk_queue import DiskQueue
@@ -27,15 +28,15 @@ MAX_ENTRIES_BEFORE_STEP = 16
 """A step that is ready waits only until this many entries precede it."""
 MAX_ENTRIES_PER_REPLY = 16
 RESEND_INTERVAL_S = 1.0
-REQUEST_EXPIRY_S = 5.0
-"""Another member's request is dropped once it has not been repeated for this long."""
-
-
-class Fence(msgspec.Struct, frozen=True, tag=True):
-    """Has no effect. Its random `request_id` makes the history differ from every other one."""
-
-
-Command: TypeAlias = Fence
+REQUEST_EXPIRY_INTERVAL_COUNT = 5
+"""Another member's request is dropped once it has not been repeated for this many intervals."""
+RESEND_BYTES_PER_S = 100_000
+"""A large request is repeated less often, so that it cannot fill a slow link."""
+MAX_LIST_ENTRY_BYTES = 2 * MAX_LIST_BYTES
+"""A list of amendments is logged only if the entries between two records then fit in this."""
+MAX_ENTRY_BYTES = MAX_LIST_ENTRY_BYTES + (2 << 20)
+"""Further entries wait for a step. Its record holds them and a list, and must fit 16 MiB."""
+_ENTRY_HEADER_BYTES = 192
 
 
 class ControlLog:
@@ -49,6 +50,8 @@ class ControlLog:
         on_change: Callable[[], None],
     ) -> None:
         """`on_change` is called after an entry is logged, and when the fence is complete."""
+        self.compact_command: Callable[[Command, bool], Command] = lambda command, _: command
+        """See `DecisionTracker.compact_command`."""
         self._runtime = runtime
         self._log = log
         self._consensus = consensus
@@ -57,12 +60,18 @@ class ControlLog:
         self._on_change = on_change
         self._requests: dict[tuple[str, int], tuple[Submit, float]] = {}
         """By member and request id, oldest first. Each has the time at which it expires."""
-        self._resend_at = 0.0
+        self._resend_times: dict[int, float] = {}
+        self._decision_ids: set[int] = set()
         self._is_writing = False
 
     @property
     def has_requests(self) -> bool:
-        return any(key not in self._log.request_slots for key in self._requests)
+        has_request = any(key not in self._log.request_slots for key in self._requests)
+        return self._consensus.has_accepted_entry or (has_request and not self.is_full)
+
+    @property
+    def is_full(self) -> bool:
+        return self._count_entry_bytes() > MAX_ENTRY_BYTES
 
     @property
     def head(self) -> SlotId:
@@ -88,13 +97,22 @@ class ControlLog:
         request = Submit(request_id, self._neighbors.name, msgspec.msgpack.encode(command))
         if (key := (request.member, request_id)) not in self._requests:
             self._requests[key] = request, math.inf
-            self._neighbors.broadcast(request)
+            self._send_request(request)
+
+    def set_decisions(self, decisions: Mapping[int, Decision]) -> None:
+        """Submit `decisions`, by request id, and no longer repeat those of the previous call."""
+        for request_id in self._decision_ids - decisions.keys():
+            self._requests.pop((self._neighbors.name, request_id), None)
+        self._decision_ids = set(decisions)
+        for request_id, decision in decisions.items():
+            self.submit_command(request_id, decision)
 
     def handle_request(self, sender: str, request: Submit, leader: str | None) -> None:
         members = self._get_members()
         if sender not in members or request.member == self._neighbors.name:
             return
-        expires_at = self._runtime.get_time() + REQUEST_EXPIRY_S
+        lifetime_s = REQUEST_EXPIRY_INTERVAL_COUNT * _get_resend_interval_s(request)
+        expires_at = self._runtime.get_time() + lifetime_s
         self._requests[request.member, request.request_id] = request, expires_at
         is_direct = leader in (sender, self._neighbors.name, *members[sender].links.live_members)
         if leader and sender == request.member and not is_direct:
@@ -122,11 +140,11 @@ class ControlLog:
             for key, (request, expires_at) in self._requests.items()
             if key not in self._log.request_slots and now < expires_at
         }
-        if now >= self._resend_at:
-            self._resend_at = now + RESEND_INTERVAL_S
-            for request, _ in self._requests.values():
-                if request.member == self._neighbors.name:
-                    self._neighbors.broadcast(request)
+        for request_id, resend_at in list(self._resend_times.items()):
+            if not (known := self._requests.get((self._neighbors.name, request_id))):
+                del self._resend_times[request_id]
+            elif now >= resend_at:
+                self._send_request(known[0])
         for name, heartbeat in reachable.items() if not self._is_writing else ():
             if heartbeat.log.head.step == head.step and heartbeat.log.head.index > head.index:
                 self._neighbors.send(name, FetchEntries(head))
@@ -146,9 +164,9 @@ class ControlLog:
             consensus.propose(consensus.inherited)
         elif consensus.is_leader and consensus.is_slot_free and is_log_complete:
             keys = (key for key in self._requests if key not in self._log.request_slots)
-            if (key := next(keys, None)) and head == self.head:
+            if (key := next(keys, None)) and head == self.head and not self.is_full:
                 request = self._requests[key][0]
-                fields = request.request_id, request.member, request.command
+                fields = request.request_id, request.member, self._encode_logged(request.command)
                 consensus.propose(ControlEntry(head.step, head.index + 1, head.digest, *fields))
 
     def list_fence_holders(self) -> list[str]:
@@ -156,6 +174,22 @@ class ControlLog:
         key = self._neighbors.name, self._consensus.state.fence_id
         slot = self._log.request_slots.get(key)
         return [n for n, h in self._get_prefix_members().items() if slot and h.log.head >= slot]
+
+    def _send_request(self, request: Submit) -> None:
+        interval_s = _get_resend_interval_s(request)
+        self._resend_times[request.request_id] = self._runtime.get_time() + interval_s
+        self._neighbors.broadcast(request)
+
+    def _count_entry_bytes(self) -> int:
+        entries = self._log.get_control_entries(self._log.head.step)
+        return sum(_ENTRY_HEADER_BYTES + len(entry.command) for entry in entries)
+
+    def _encode_logged(self, command: bytes) -> bytes:
+        has_room = self._count_entry_bytes() + len(command) <= MAX_LIST_ENTRY_BYTES
+        try:
+            return msgspec.msgpack.encode(self.compact_command(decode_command(command), has_room))
+        except msgspec.DecodeError:
+            return b""  # `apply_entry` refuses it.
 
     def _advance_fence(self, fence_id: int) -> None:
         consensus = self._consensus
@@ -183,6 +217,10 @@ class ControlLog:
             for name, heartbeat in self._get_members().items()
             if heartbeat.log.head <= head and not self._log.is_contradicted(heartbeat.log.head)
         }
+
+
+def _get_resend_interval_s(request: Submit) -> float:
+    return max(RESEND_INTERVAL_S, len(request.command) / RESEND_BYTES_PER_S)
 
 
 def _is_fenced(heartbeat: Heartbeat) -> bool:

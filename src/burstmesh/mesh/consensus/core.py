@@ -99,6 +99,11 @@ class Consensus:
         return record.step if isinstance(record, StepRecord) else 0
 
     @property
+    def has_accepted_entry(self) -> bool:
+        """Whether this voter holds a vote for a control entry that it has not logged."""
+        return bool(self.state.accepted and isinstance(self.state.accepted.record, ControlEntry))
+
+    @property
     def is_slot_free(self) -> bool:
         """Whether a leader may choose the value of the open slot."""
         return not (self.inherited or self.proposal or self.chosen)

@@ -6,12 +6,12 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from burstmesh.errors import MiscomputationError
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import Membership
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.decisions.commands import ApproveMembers
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.recomputation import rebuild_record
@@ -50,8 +50,7 @@ class StepDecision:
         consensus: Consensus,
         catch_up: CatchUp,
         get_last_step: Callable[[], int],
-        ledger: ApprovalLedger,
-        amendments: AmendmentSelector,
+        decisions: DecisionTracker,
         membership: Membership,
         control: ControlLog,
     ) -> None:
@@ -63,8 +62,7 @@ class StepDecision:
         self._consensus = consensus
         self._catch_up = catch_up
         self._get_last_step = get_last_step
-        self._ledger = ledger
-        self._amendments = amendments
+        self._decisions = decisions
         self._membership = membership
         self._control = control
         self._disputed: StepRecord | None = None
@@ -91,7 +89,7 @@ class StepDecision:
         return not (
             self._log.head.step >= self._replica.step
             or self._catch_up.log_exchange.list_holders()
-            or self._amendments.lacks_fork_step
+            or self._decisions.lacks_fork_step
         )
 
     def advance_step(self, step: MeshStep) -> None:
@@ -153,14 +151,16 @@ class StepDecision:
         elif record is None and consensus.is_leader:
             if not all_reduce.has_passed_gate or step.is_retracted:
                 return
-            if not self._ledger.is_current or self._amendments.is_fork_undecided:
+            if self._decisions.is_awaiting_approval or self._decisions.is_fork_undecided:
                 return
             if not (self.is_next_step_undecided and self._control.allows_new_step):
                 return
             entries = self._log.get_control_entries(replica.head.step)
-            members = self._ledger.find_approved_members()
+            members = self._decisions.find_approved_members()
             record = replace(computed, members=members, control_entries=entries)
             if record.parent_id != consensus.state.head:  # The core has yet to learn of an entry.
+                return
+            if self._decisions.state.position != record.parent_id.position:
                 return
             consensus.propose(record)
             self._runtime.record_event("new_proposal", record.step)
@@ -209,8 +209,9 @@ class StepDecision:
 
         No member may have the complete one, as after a whole mesh has been restored.
         """
-        amendment_lists = self._amendments.list_possible_lists()
-        member_lists = [approval.members for approval in self._ledger.approvals.members.values()]
+        amendment_lists = self._decisions.list_possible_lists()
+        approvals = self._decisions.own.preview.approvals.values()
+        member_lists = [a.members for a in approvals if isinstance(a, ApproveMembers)]
         if record := rebuild_record(
             computed, self._log, self._membership, amendment_lists, member_lists
         ):

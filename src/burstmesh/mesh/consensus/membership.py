@@ -88,7 +88,7 @@ class Membership:
         """See `VoteState.announced_membership_step`."""
         self._changes: Mapping[int, Members] = {}
         self.own_member = own_member
-        self._founders = founders
+        self.founders = founders
 
     @property
     def pinned_members(self) -> Members:
@@ -136,8 +136,8 @@ class Membership:
     def advance(self, committed_step: int, changes: Mapping[int, Members]) -> None:
         self._changes = changes = dict(changes)  # The log's thread may add to the original.
         self.step = max((step for step in changes if step <= committed_step), default=0)
-        self.members = changes.get(self.step, self._founders)
-        arguments = self.fork_point, self._founders, changes, committed_step
+        self.members = changes.get(self.step, self.founders)
+        arguments = self.fork_point, self.founders, changes, committed_step
         self._fork_members = list_fork_members(*arguments)
         self.absent_members = list_absent_members(*arguments)
 
@@ -185,7 +185,7 @@ class Membership:
         is_latest = not self.is_outdated and self.step >= max(steps, default=0)
         if self.step > self._saved_step and self.is_member and is_latest:
             present = tuple(m for m in self.members if m not in self.absent_members)
-            previous = self._changes.get(self._saved_step, self._founders)
+            previous = self._changes.get(self._saved_step, self.founders)
             self._latest_members = keep_local_addresses(present, previous, self._latest_members)
             self.pinned_members_step = self._saved_step = self.step
             record = log.read_record(self.step)
@@ -195,7 +195,7 @@ class Membership:
 
     def list_lone_members(self) -> list[Member]:
         """Return those that have been the only member at some step."""
-        lists = (self._founders, *self._changes.values())
+        lists = (self.founders, *self._changes.values())
         return [members[0] for members in lists if len(members) == 1]
 
     def list_dial_targets(self) -> list[Member]:

@@ -1,1 +1,1 @@
-"""Operators' decisions. Whoever holds the directory's lock is their only writer."""
+"""Takes operators' decisions to the holder of the directory's lock, which saves them."""

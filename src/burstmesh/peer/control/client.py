@@ -10,35 +10,34 @@ from typing import IO
 
 import msgspec
 
-from burstmesh.config.approvals import AnyApproval
-from burstmesh.directory.approval_files import create_decision
+from burstmesh.directory.decisions import draw_request_id, read_decisions, save_request_file
 from burstmesh.directory.sockets import PeerNotRunningError, connect_socket, read_held_socket
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory, retry_disk_operation
 from burstmesh.durable_files import sync_path
 from burstmesh.errors import InputError
+from burstmesh.mesh.decisions.commands import Decision, RevokeAll
 from burstmesh.monitoring.status import STARTING_SOCKET_NAME
 from burstmesh.peer.control.requests import (
     MAX_REQUEST_BYTES,
     SOCKET_NAME,
     AnyRequest,
     Reply,
-    SaveApproval,
+    SubmitDecision,
     encode_line,
 )
-from burstmesh.peer.control.store import DecisionStore
-from burstmesh.peer.directory_owner import find_other_owner
 
 REQUEST_TIMEOUT_S = 300.0
 """A starting peer takes no request until it has restored its state."""
 COMMAND_LOCK_TIMEOUT_S = 15.0
 """After this, a peer that waits for the lock logs that, unless the holder is a starting peer."""
 RETRY_DELAY_S = 0.1
+NOT_RUNNING_REASON = "its peer is not running"
 
 logger = logging.getLogger(__name__)
 
 
 def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
-    """Return once the effect of `request` is durable. Raise InputError if it is refused."""
+    """Return once `request` is logged or at least saved. Raise InputError if it is refused."""
     if (size := len(line := encode_line(request))) > MAX_REQUEST_BYTES:
         raise InputError(f"the decision takes {size} bytes, but the limit is {MAX_REQUEST_BYTES}")
     deadline = time.monotonic() + REQUEST_TIMEOUT_S
@@ -47,9 +46,11 @@ def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
             return _send_request(peer_directory, line)
         try:
             with lock_directory(peer_directory):
-                request.apply_to(DecisionStore(peer_directory, find_other_owner(peer_directory)))
+                revokes_all = isinstance(getattr(request, "decision", None), RevokeAll)
+                own = read_decisions(peer_directory, revokes_all)
+                save_request_file(peer_directory, request.apply_to(peer_directory, own))
             sync_path(peer_directory)  # A lease that outlasted a power loss would delay the start.
-            return Reply()
+            return Reply(unlogged_reason=NOT_RUNNING_REASON)
         except DirectoryInUseError as error:
             if time.monotonic() > deadline:
                 raise InputError(
@@ -59,11 +60,9 @@ def submit_request(peer_directory: Path, request: AnyRequest) -> Reply:
         time.sleep(RETRY_DELAY_S)
 
 
-def submit_approval(peer_directory: Path, approval: AnyApproval, is_joined: bool = False) -> None:
-    """Supersede this lab's approval of the same subject."""
-    submit_request(
-        peer_directory, SaveApproval(create_decision(peer_directory, approval), is_joined)
-    )
+def submit_decision(peer_directory: Path, decision: Decision) -> Reply:
+    request = SubmitDecision(request_id=draw_request_id(), decision=decision)
+    return submit_request(peer_directory, request)
 
 
 @contextlib.contextmanager

@@ -5,9 +5,6 @@ import secrets
 import time
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from burstmesh.config.approvals import get_members_digest
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -19,15 +16,8 @@ from burstmesh.config.members import (
     load_membership_step,
 )
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.approval_files import (
-    create_decision,
-    load_ledger,
-    load_member_approval,
-    load_own_member,
-)
+from burstmesh.directory.decisions import draw_request_id, load_own_member, read_decisions
 from burstmesh.directory.invitations import (
-    Invitation,
-    Redemption,
     accepts_founders,
     list_joined_founders,
     load_invitations,
@@ -35,6 +25,8 @@ from burstmesh.directory.invitations import (
 from burstmesh.directory.members import create_member_approval, is_removed_member, read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.decisions.commands import ApproveMembers, Invitation, Invite, Redeem, Redemption
+from burstmesh.mesh.decisions.requests import LabDecisions, RequestFile
 from burstmesh.net.identity import (
     create_guest_credential,
     get_certificate_digest,
@@ -42,21 +34,15 @@ from burstmesh.net.identity import (
 )
 from burstmesh.net.invitation import Token
 from burstmesh.peer.control.client import submit_request
-from burstmesh.peer.control.requests import RedeemInvitation, SaveInvitation
+from burstmesh.peer.control.requests import SubmitDecision
 from burstmesh.peer.joining.messages import JoinRequest, Offer
 from burstmesh.peer.joining.run_files import collect_run_files
-from burstmesh.peer.revocation_copies import get_ledger_key
-from burstmesh.peer.token_markers import is_suspended, remove_marker
 
-_SUSPENSION_ADVICE = (
-    "suspended, since the inviter has rebooted, moved or been restored; unless one was used, "
-    "replaced or withdrawn after the restored backup, the inviter runs `burstmesh invite PEER_DIR "
-    "--resume` on its peer's host"
-)
+REDEMPTION_TIMEOUT_S = 10.0
 
 
-def issue_token(peer_directory: Path, name: str, lifetime_s: float) -> Token:
-    """Replace any earlier invitation for `name`."""
+def create_token(peer_directory: Path, name: str, lifetime_s: float) -> tuple[Token, Invite]:
+    """Also return the decision that makes the token valid, instead of any earlier one."""
     check_member_name(name)
     members = read_membership(peer_directory)[1]
     if any(member.name == name for member in members):
@@ -88,40 +74,40 @@ def issue_token(peer_directory: Path, name: str, lifetime_s: float) -> Token:
         expiry_time=time.time() + lifetime_s,
         is_for_founder=is_for_founder,
     )
-    submit_request(peer_directory, SaveInvitation(name, invitation))
-    return Token(secret, name, get_certificate_digest(own.certificate), addresses)
+    token = Token(secret, name, get_certificate_digest(own.certificate), addresses)
+    return token, Invite(name=name, invitation=invitation)
 
 
 def admit_guest(
     peer_directory: Path, guest_certificate: str, request: JoinRequest
 ) -> tuple[Offer, list[Path]]:
-    """Return the offer and its files once the token's use is durable, or raise InputError."""
+    """Return the offer and its files once the token's use is logged, or raise InputError."""
     member = request.member
-    invitation = load_invitations(peer_directory).get(member.name)
+    invitation = (own := read_decisions(peer_directory)).lab.invitations.get(member.name)
     if not invitation or invitation.guest_certificate != guest_certificate:
         raise InputError(f"the token is not the current one for {member.name!r}")
     _check_certificate(member)
     proof_digest = hashlib.sha256(request.key_proof).hexdigest()
-    invitation.check_redemption(redemption := Redemption(member=member, proof_digest=proof_digest))
+    command = Redeem(
+        guest_certificate=guest_certificate,
+        redemption=Redemption(member=member, proof_digest=proof_digest),
+        is_for_founder=invitation.is_for_founder,
+    )
+    # A repetition must not replace the first request, which may not be logged yet.
+    LabDecisions(own.member, own.preview, RequestFile()).add_decision(draw_request_id(), command)
     if is_removed_member(peer_directory, member.certificate):
         raise InputError(f"the members have removed this key of {member.name}; join with a new one")
     is_member = invitation.is_used_by(load_members(peer_directory / MEMBERS_FILE_NAME))
     needs_run = request.needs_run or not invitation.is_for_founder
-    if needs_run and invitation.is_expired and not is_member:
+    if (needs_run or not invitation.redemption) and invitation.is_expired and not is_member:
         raise InputError("the token has expired; ask for a new one")
-    if is_suspended(invitation) and not is_member:
-        if needs_run:
-            raise InputError(f"the tokens are {_SUSPENSION_ADVICE}")
-        return Offer(True, None, (member,), 0, describe_founding(peer_directory), None), []
     run = None
     if needs_run:
         run, paths = collect_run_files(peer_directory)
         run.file_names = [name for name in run.file_names if name not in request.present_names]
-        copy = load_ledger(peer_directory).hosts.get(get_ledger_key(member))
-        run.revocations, run.is_new_member = copy.content if copy else b"", not is_member
-    if not invitation.redemption:
-        _redeem_invitation(peer_directory, invitation, redemption)
-    remove_marker(replace(invitation, redemption=redemption), keeps_current=True)
+        run.generation = own.state.get_lab(member.name).generation if is_member else 0
+    if not (is_member or (invitation.is_for_founder and invitation.redemption)):
+        _redeem_token(peer_directory, command, is_first=not invitation.redemption)
     members_path, founders_text = peer_directory / MEMBERS_FILE_NAME, None
     membership_step = load_membership_step(members_path)
     if accepts_founders(peer_directory):
@@ -140,18 +126,6 @@ def admit_guest(
 def describe_founding(peer_directory: Path) -> str:
     if not (invitations := load_invitations(peer_directory)):
         return "The run starts once another founder has joined; run `burstmesh invite` for each."
-    names = [
-        f"{name} (used by certificate {get_certificate_digest(item.redemption.member.certificate)})"
-        if item.redemption
-        else name
-        for name, item in sorted(invitations.items())
-        if is_suspended(item)
-    ]
-    if names:
-        return (
-            f"The tokens of {', '.join(names)} are {_SUSPENSION_ADVICE}. If the run has started, "
-            "the inviter instead needs a member's founders.toml and members.toml."
-        )
     missing_names = [
         name + " (its token has expired)" * invitation.is_expired
         for name, invitation in sorted(invitations.items())
@@ -172,17 +146,22 @@ def _check_certificate(member: Member) -> None:
         raise InputError(f"the certificate belongs to {name!r}, not to {member.name!r}")
 
 
-def _redeem_invitation(
-    peer_directory: Path, invitation: Invitation, redemption: Redemption
-) -> None:
-    decision = None
-    if not invitation.is_for_founder:
+def _redeem_token(peer_directory: Path, command: Redeem, is_first: bool) -> None:
+    """A repetition is logged too, since a restored inviter may have forgotten a withdrawal."""
+    if is_first and not command.is_for_founder:
         step, members = read_membership(peer_directory)
-        new_members = _add_member(members, redemption.member)
-        approval = create_member_approval(peer_directory, step, members, new_members)
-        decision = create_decision(peer_directory, approval)
-    request = RedeemInvitation(invitation.guest_certificate, redemption, decision)
-    submit_request(peer_directory, request)
+        new_members = _add_member(members, command.redemption.member)
+        create_member_approval(peer_directory, step, members, new_members)
+    request = SubmitDecision(
+        request_id=draw_request_id(),
+        decision=command,
+        timeout_s=REDEMPTION_TIMEOUT_S,
+        waits_for_majority=True,
+    )
+    if (
+        reason := submit_request(peer_directory, request).unlogged_reason
+    ) and not command.is_for_founder:
+        raise InputError(f"it cannot log the use of the token yet, since {reason}; repeat `join`")
 
 
 def _add_member(members: tuple[Member, ...], member: Member) -> tuple[Member, ...]:
@@ -193,10 +172,11 @@ def _describe_admission(peer_directory: Path, member: Member) -> str:
     step, members = read_membership(peer_directory)
     if member in members:
         return f"{member.name} is a member."
-    new_members, approval = _add_member(members, member), load_member_approval(peer_directory)
-    inviter_name = load_own_member(peer_directory).name
-    first_step, digest = f"{inviter_name} has approved.", get_members_digest(new_members)
-    if not (approval and approval.is_outstanding(step) and approval.members == new_members):
+    change = ApproveMembers(base=(step, 0), members=_add_member(members, member))
+    own = read_decisions(peer_directory)
+    approval, inviter_name = own.find_approval("members"), own.member.name
+    first_step, digest = f"{inviter_name} has approved.", change.digest
+    if not (approval and (approval.base, approval.digest) == (change.base, digest)):
         first_step = (
             f"One change commits at a time, so when no other is pending, {inviter_name} first runs "
             f"`burstmesh members add PEER_DIR {member.name}`, which prints DIGEST."

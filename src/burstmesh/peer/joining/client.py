@@ -29,16 +29,16 @@ from burstmesh.config.run import Section
 from burstmesh.config.toml import format_toml, load_optional_toml, load_toml
 from burstmesh.data.checks import hash_configured_tokenizers
 from burstmesh.data.files import report_errors
-from burstmesh.directory.amendments import CommittedAmendments, save_amendment_approval
 from burstmesh.directory.creation import TOKENIZERS_DIGEST_FILE_NAME, save_creation_id
+from burstmesh.directory.decisions import create_request_file
 from burstmesh.durable_files import (
     create_directories,
     remove_file,
     replace_file,
-    replace_shared_file,
     write_atomically,
 )
 from burstmesh.errors import InputError, ProtocolError, UnavailableError
+from burstmesh.mesh.decisions.commands import ApproveAmendments, Decision, RevokeAll
 from burstmesh.net.connection import TlsConnection
 from burstmesh.net.handshake import Refusal
 from burstmesh.net.identity import (
@@ -49,18 +49,12 @@ from burstmesh.net.identity import (
     save_member_credential,
 )
 from burstmesh.net.invitation import connect_to_inviter, parse_invitation_token
-from burstmesh.net.revocation_file import (
-    REVOCATIONS_FILE_NAME,
-    draw_first_generation,
-    merge_revocations,
-)
 from burstmesh.peer.joining.messages import (
     REPLY_PROTOCOL,
     REQUEST_PROTOCOL,
     FilePiece,
     JoinRequest,
     Offer,
-    RunOffer,
 )
 from burstmesh.peer.joining.run_files import UNCHECKED_BASE_COMMENT, is_run_file
 from burstmesh.storage.files import DIRECTORY_MODE
@@ -142,12 +136,18 @@ async def _write_directory(
     replace_file(directory / "run.toml", run_text.encode())
     _save_members(directory, offer)
     run = load_run_config(directory / "run.toml")
+    # Generation 0 would admit the credentials of every other directory with this key. If the log
+    # has a later one than the inviter knew, this request has no effect.
+    generation = offer.run.generation
+    decisions: list[Decision] = [
+        RevokeAll(generation=generation) if generation else RevokeAll.draw_generation()
+    ]
     if offer.is_founder:
         digest = hash_configured_tokenizers(run) if run_text == offer.run.run_text else b""
         replace_file(directory / TOKENIZERS_DIGEST_FILE_NAME, digest)
-        save_amendment_approval(
-            directory, CommittedAmendments(0, ()), offer.run.founding_amendments
-        )
+        if amendments := offer.run.founding_amendments:
+            decisions.append(ApproveAmendments.from_list((0, 0), amendments, is_default=True))
+    create_request_file(directory, decisions)
     save_creation_id(directory)
     config = PeerConfig(
         name=name, listen=listen, relays=offer.run.relays, corpus=corpus, storage=offer.run.storage
@@ -232,22 +232,9 @@ async def _download_run(state: _JoinFile, directory: Path, timeout_s: float) -> 
             for name in offer.run.file_names:  # Another token's files may be of another run.
                 (directory / name).unlink(missing_ok=True)
             replace_file(directory / JOIN_FILE_NAME, format_toml(state).encode(), mode=0o600)
-        _save_revocations(directory, offer.run)  # Before a repetition can find this lab a member.
         for name in offer.run.file_names:
             await _receive_file(connection, directory / name)
     return offer
-
-
-def _save_revocations(directory: Path, run: RunOffer) -> None:
-    """Generation 0 would admit the credentials of every other directory with this key.
-
-    A member without an entry in the ledger keeps it, since its valid credentials may have it.
-    """
-    if run.revocations:
-        content = merge_revocations(directory, [run.revocations])
-        replace_shared_file(directory / REVOCATIONS_FILE_NAME, content)
-    elif run.is_new_member:
-        draw_first_generation(directory)
 
 
 def _build_request(state: _JoinFile, directory: Path, needs_run: bool) -> JoinRequest:

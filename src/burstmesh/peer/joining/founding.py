@@ -36,7 +36,6 @@ from burstmesh.peer.control.client import lock_peer_directory
 from burstmesh.peer.joining.admission import describe_founding
 from burstmesh.peer.joining.client import adopt_copied_founders, awaits_founders, fetch_founders
 from burstmesh.peer.joining.server import GuestServer
-from burstmesh.peer.token_markers import is_suspended
 
 RELOAD_INTERVAL_S = 0.25
 FETCH_INTERVAL_S = 2.0
@@ -95,7 +94,7 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
         if config.listen:
             network.transport.listen(config.listen)
         while accepts_founders(directory):
-            guests.reload_invitations()
+            guests.set_invitations(load_invitations(directory).values())
             report_wait(describe_founding(directory))
             await asyncio.sleep(RELOAD_INTERVAL_S)
             if _have_all_joined(directory) and not guests.is_sending_files:
@@ -106,7 +105,7 @@ async def _collect_founders(directory: Path, report_wait: Callable[[str], None])
 
 def _have_all_joined(directory: Path) -> bool:
     invitations = load_invitations(directory).values()
-    return bool(invitations) and all(i.redemption and not is_suspended(i) for i in invitations)
+    return bool(invitations) and all(i.redemption for i in invitations)
 
 
 def _save_founders(directory: Path) -> None:

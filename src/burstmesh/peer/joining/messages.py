@@ -31,10 +31,8 @@ class RunOffer(msgspec.Struct):
     relays: tuple[str, ...]
     storage: StorageConfig
     file_names: list[str]
-    revocations: bytes = b""
-    """The guest's own entry in the inviter's ledger, if an earlier directory has left one."""
-    is_new_member: bool = False
-    """Whether the guest's key is not a member's yet. An earlier release sends neither field."""
+    generation: int = 0
+    """That of the guest's worker credentials, if its key is a member's and the log has one."""
 
 
 class Offer(msgspec.Struct, tag=True):

@@ -12,8 +12,7 @@ from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
 from burstmesh.config.peer import StorageConfig, load_peer_config, load_peer_run_config
 from burstmesh.config.pretrained import list_model_files, select_export_files
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
-from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.amendments import find_amendment_approval, read_committed_amendments
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.relocation import (
     INIT_FROM_DIRECTORY_NAME,
@@ -91,8 +90,8 @@ def collect_run_files(
         if not os.access(path, os.R_OK):
             raise InputError(f"a joining lab needs {path}, which is missing or unreadable")
     committed = read_committed_amendments(peer_directory)
-    approval = None if committed.step else load_amendment_approval(peer_directory)
-    approved = approval.amendments if approval and not approval.is_withdrawn else ()
+    approval = None if committed.step else find_amendment_approval(peer_directory)
+    approved = (approval and approval.amendments) or ()
     run = replace(
         run,
         model=replace(run.model, init_from=init_from),

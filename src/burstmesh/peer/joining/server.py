@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from burstmesh.config.members import Member
-from burstmesh.directory.invitations import Invitation, load_invitations
-from burstmesh.errors import InputError, ProtocolError
+from burstmesh.directory.invitations import load_invitations
+from burstmesh.errors import ProtocolError
+from burstmesh.mesh.decisions.commands import Invitation
 from burstmesh.net.connection import TlsConnection
 from burstmesh.net.handshake import HANDSHAKE, Refusal, Welcome
 from burstmesh.net.member_network import MemberNetwork
+from burstmesh.net.relay_protocol import MAX_GUEST_COUNT
 from burstmesh.net.transport import start_task
 from burstmesh.peer.joining.admission import admit_guest
 from burstmesh.peer.joining.messages import (
@@ -22,7 +24,6 @@ from burstmesh.peer.joining.messages import (
     FilePiece,
     Offer,
 )
-from burstmesh.peer.token_markers import create_marker, get_directory_inode, is_suspended
 
 MAX_SESSIONS_PER_GUEST = 8
 
@@ -38,9 +39,6 @@ class GuestServer:
         self._ignored_certificates: set[str] = set()
         self._relay_server, self._relays = network.relay_server, network.relays
         self._sessions: dict[asyncio.Task[None], str] = {}
-        self._logged_error = ""
-        self._marked_invitations: set[Invitation] = set()
-        self._marker_inode: int | None = None
         self._downloads: set[asyncio.Task[None] | None] = set()
         network.relay_server.on_own_guest = self._start_session
 
@@ -48,29 +46,19 @@ class GuestServer:
     def is_sending_files(self) -> bool:
         return bool(self._downloads)
 
-    def reload_invitations(self) -> None:
+    def set_invitations(
+        self, invitations: Iterable[Invitation], members: tuple[Member, ...] = ()
+    ) -> None:
         """Used and expired ones stay pinned, so that their holders are told the cause."""
-        try:
-            invitations = load_invitations(self._directory).values()
-            if get_directory_inode() != self._marker_inode:  # systemd deletes them at a logout.
-                for invitation in self._marked_invitations.intersection(invitations):
-                    create_marker(invitation)
-            self._marker_inode = get_directory_inode()
-            self._marked_invitations.intersection_update(invitations)
-            self._marked_invitations.update(item for item in invitations if not is_suspended(item))
-            certificates = tuple(invitation.guest_certificate for invitation in invitations)
-            if not self._redeems_tokens:
-                unused = (item for item in invitations if not item.redemption)
-                self._ignored_certificates = {item.guest_certificate for item in unused}
-            for task, certificate in self._sessions.items():
-                if certificate not in certificates:
-                    task.cancel()
-            self._relay_server.set_guests(None, certificates)
-            self._relays.set_guests(certificates)
-        except (InputError, ProtocolError) as error:
-            if str(error) != self._logged_error:
-                logger.warning("no lab can join: %s", error)
-            self._logged_error = str(error)
+        pinned = sorted(invitations, key=lambda item: item.is_used_by(members))[:MAX_GUEST_COUNT]
+        certificates = tuple(invitation.guest_certificate for invitation in pinned)
+        if not self._redeems_tokens:
+            self._ignored_certificates = {i.guest_certificate for i in pinned if not i.redemption}
+        for task, certificate in self._sessions.items():
+            if certificate not in certificates:
+                task.cancel()
+        self._relay_server.set_guests(None, certificates)
+        self._relays.set_guests(certificates)
 
     def _start_session(self, certificate: str, connection: TlsConnection) -> bool:
         if certificate in self._ignored_certificates:
@@ -86,7 +74,7 @@ class GuestServer:
 
     def _is_bound(self, member: Member) -> bool:
         invitation = load_invitations(self._directory).get(member.name)
-        return bool(invitation and invitation.is_used_by([member]))
+        return bool(invitation and invitation.is_used_by((member,)))
 
     async def _serve_guest(self, certificate: str, connection: TlsConnection) -> None:
         async def send_reply(message: Refusal | Offer | FilePiece) -> None:
@@ -99,14 +87,14 @@ class GuestServer:
                 request = await connection.receive_message(REQUEST_PROTOCOL)
             if request.needs_run:
                 self._downloads.add(asyncio.current_task())
-            was_bound = self._is_bound(request.member)
+            was_bound = await asyncio.to_thread(self._is_bound, request.member)
             try:
                 arguments = self._directory, certificate, request
                 offer, paths = await asyncio.to_thread(admit_guest, *arguments)
             except Exception as error:
                 logger.warning("refused to let %a join: %s", request.member.name, error)
                 # `join` deletes a new key after a refusal, but repeats a request without a reply.
-                if self._is_bound(request.member) == was_bound:
+                if await asyncio.to_thread(self._is_bound, request.member) == was_bound:
                     await send_reply(Refusal(str(error).encode(errors="replace").decode()))
                 return
             if offer.run:

@@ -10,9 +10,11 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from burstmesh.config.run import RunConfig
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.decisions.state import DecisionState, apply_step
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.node import MeshNode
 from burstmesh.runtime import Buffer
@@ -21,7 +23,7 @@ from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.log_entries import abbreviate_record
 from burstmesh.storage.snapshots import compute_header
 from burstmesh.storage.store import RestoredState, Store
-from burstmesh.testbed.simulator.approval_checker import ApprovalChecker
+from burstmesh.testbed.simulator.decision_checker import DecisionChecker
 from burstmesh.testbed.simulator.engine import MAX_SHARDS, compute_tags
 from burstmesh.testbed.simulator.peer import (
     SimulatedPeer,
@@ -52,7 +54,7 @@ class Checker:
         self.bad_disks: dict[str, int] = {}
         """For each damaged disk, the last step that was committed when it was damaged."""
         self.votes = VoteChecker(get_run_identity(scenario).fingerprint)
-        self.approvals = ApprovalChecker(self.peers)
+        self.decisions = DecisionChecker(DecisionState(members=founders))
         self._scenario, self._founders = scenario, founders
         self._state = create_initial_state(scenario)
         self._versions = VersionHistory(self._state)
@@ -85,10 +87,12 @@ class Checker:
         self.votes = VoteChecker(get_run_identity(self._scenario).fingerprint)
         self._reported_steps, self._corrupt_states, self._least_incarnations = {}, {}, {}
         self._idle_fault_steps, self.control_entries = {}, []
-        self.approvals = ApprovalChecker(self.peers, state.step)
+        initial = DecisionState(members=self.members, fork_step=state.step)
+        amendments = self.records[-1].amendments
+        initial = replace(initial, membership_step=self.membership_step)
+        self.decisions = DecisionChecker(apply_step(initial, state.step, amendments, None))
 
     def record_disk_damage(self, peer: SimulatedPeer) -> None:
-        self.approvals.update_withdrawals()
         self.bad_disks[peer.name] = len(self.records)
         self._ever_damaged.add(peer.name)
         self._corrupted_names.add(peer.name)
@@ -141,10 +145,6 @@ class Checker:
         if not peer.has_unnoticed_corruption:
             self._reported_steps[peer.name] = record.step
 
-    def check_proposal(self, peer: SimulatedPeer, record: StepRecord) -> None:
-        if record.step == len(self.records) + 1:  # No other proposal can be chosen.
-            self.approvals.check_proposal(record, self.run.amendments, self.members)
-
     def check_disk(self, peer: SimulatedPeer) -> None:
         """P3: the synced files alone reconstruct every step that the peer has reported."""
         store, restored = restore_state(self._scenario, peer.disk.copy_synced())
@@ -176,6 +176,8 @@ class Checker:
             self._check_control_entries(
                 peer, peer.node.context.store.log.get_control_entries(message.log.head.step)
             )
+        if isinstance(message, Heartbeat):
+            self.decisions.check_peer(peer)
 
     def _check_control_entries(self, peer: SimulatedPeer, entries: Sequence[ControlEntry]) -> None:
         """P1: a slot has one value. P4: a majority has voted for it. No request is logged twice."""
@@ -193,6 +195,7 @@ class Checker:
                 ):
                     raise ViolationError("P1", f"{peer.name} has logged a request twice: {entry}")
                 self.control_entries.append(entry)
+                self.decisions.add_entry(entry)
             if entry not in known:
                 raise ViolationError("P1", f"{peer.name} has another entry after step {entry.step}")
 
@@ -203,7 +206,7 @@ class Checker:
         if self._started_nodes.get(peer.name, (None, 0))[0] is not node:
             self._started_nodes[peer.name] = node, len(self.records)
         step = self._started_nodes[peer.name][1]
-        if peer.committed_step < step and node.completion.is_confirmed:
+        if peer.committed_step < step and node.decisions.is_run_finished:
             raise ViolationError("P3", f"{peer.name} calls the run finished before step {step}")
 
     def _check_verification(self, peer: SimulatedPeer) -> None:
@@ -229,6 +232,7 @@ class Checker:
                 raise ViolationError("P3", f"step {record.step} omits a committed control entry")
             self.control_entries = []
             self.votes.check_quorum(peer, record, self.members)
+            self.decisions.add_record(record)
             self._check_amendments(record)
             self._check_gradient(record, self._find_gradient(record))
             self.records.append(record)
@@ -241,10 +245,9 @@ class Checker:
             raise ViolationError("P1", f"{peer.name} has another record of step {record.step}")
 
     def _check_amendments(self, record: StepRecord) -> None:
-        """P4: only a majority amends. P1: no amendment changes a committed step."""
+        """P1: no amendment changes a committed step."""
         previous, amendments = self.run.amendments, record.amendments
         if amendments != previous:
-            self.approvals.check_change(record)
             past = [a for a in {*previous} ^ {*amendments} if a.from_step < record.step]
             if past:
                 raise ViolationError("P1", f"step {record.step} amends earlier steps: {past}")

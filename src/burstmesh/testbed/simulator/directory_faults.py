@@ -5,9 +5,7 @@ from functools import partial
 from itertools import product
 from typing import NamedTuple
 
-from burstmesh.config.approvals import ApprovalSet, get_approver_id
-from burstmesh.directory.upgrades import UpgradeFile
-from burstmesh.pool.fault_records import FaultRecords
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
@@ -16,7 +14,7 @@ from burstmesh.testbed.simulator.peer import SimulatedPeer
 from burstmesh.testbed.simulator.peer_faults import MembersBackup, PeerFaultInjector
 
 FILE_PREFIXES = (
-    *("members", "members_copy", "approvals", "upgrade", "hosts", "witness"),
+    *("members", "members_copy", "requests", "upgrade", "witness"),
     *("gradient", "log", "vote", "partial"),
 )
 
@@ -26,8 +24,7 @@ class _MachineCopy(NamedTuple):
 
     files: dict[str, bytes]
     vote_digest_files: dict[str, bytes]
-    approvals: ApprovalSet
-    upgrade_file: UpgradeFile
+    request_file: RequestFile
     members_file: MembersBackup
 
 
@@ -75,24 +72,14 @@ class DirectoryFaultInjector(PeerFaultInjector):
 
         self._schedule_fault(start_failures)
 
-    def inject_ledger_damage(self) -> None:
-        """A corrupt approvals.json reads as empty. The lab's own approvals have a second copy."""
+    def inject_request_damage(self) -> None:
+        """Both copies of the lab's requests and quarantines are corrupt."""
 
-        def damage_ledger(peer: SimulatedPeer) -> None:
-            approvals, key = peer.approvals, get_approver_id(peer.member)
-            own = approvals.amendments.get(key), approvals.members.get(key)
-            peer.approvals = ApprovalSet.from_member(peer.member, *own)
+        def damage_requests(peer: SimulatedPeer) -> None:
+            self._stop_peer("request_damage", peer, loses_power=False)
+            self._replace_request_file(peer, RequestFile(is_incomplete=True))
 
-        self._damage_disk("ledger_damage", damage_ledger)
-
-    def inject_evidence_damage(self) -> None:
-        """An unreadable hosts.json makes every host unverified, until `readmit --unlisted`."""
-
-        def damage_evidence(peer: SimulatedPeer) -> None:
-            self._stop_peer("evidence_damage", peer, loses_power=False)
-            self._replace_evidence(peer, FaultRecords(is_incomplete=True))
-
-        self._schedule_fault(damage_evidence)
+        self._schedule_fault(damage_requests)
 
     def inject_directory_move(self) -> None:
         """Move a directory to another machine, and soon fall back to the copy on the first.
@@ -107,8 +94,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
             self._old_copies[key] = _MachineCopy(
                 next(files),
                 next(files),
-                peer.approvals,
-                peer.upgrade_file,
+                peer.request_file,
                 self._back_up_members(peer),
             )
             peer.vote_digest_disk.replace_contents({})
@@ -121,7 +107,7 @@ class DirectoryFaultInjector(PeerFaultInjector):
                 self._stop_peer("return_to_old_copy", peer, loses_power=False)
                 peer.disk.replace_contents(copy.files)
                 peer.vote_digest_disk.replace_contents(copy.vote_digest_files)
-                peer.approvals, peer.upgrade_file = copy.approvals, copy.upgrade_file
+                peer.request_file = copy.request_file
                 self._restore_members(peer, copy.members_file)
 
         self._schedule_fault(move_directory)

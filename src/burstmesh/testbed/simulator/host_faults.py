@@ -29,7 +29,7 @@ def readmit_all_hosts(pool: Pool) -> bool:
     for name in sorted(
         {record.host.name for record in (*records.quarantines, *records.exclusions)}
     ):
-        pool.readmit_host(name)
+        pool.set_fault_records(pool.manager.ledger.records.readmit_host(name))
     return True
 
 

@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import select_effective
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, get_approver_id
 from burstmesh.config.members import ForkPoint
 from burstmesh.config.run import (
     Amendment,
@@ -16,10 +15,11 @@ from burstmesh.config.run import (
     EvaluationChange,
     OptimizerChange,
 )
-from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.consensus.paxos import get_majority
+from burstmesh.mesh.decisions.commands import ApproveAmendments, Withdraw
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.storage.fork import write_fork_data
 from burstmesh.storage.store import Store
 from burstmesh.testbed.simulator.checker import Checker
@@ -44,12 +44,7 @@ class Operators:
 
     def __init__(self, scenario: Scenario, world: World, checker: Checker) -> None:
         self._scenario, self._world, self._checker = scenario, world, checker
-        self._sequence = 0
         self._approved_lists: list[Amendments] = []
-
-    def get_next_sequence(self) -> int:
-        self._sequence += 1
-        return self._sequence
 
     def amend_run(self, peers: Sequence[SimulatedPeer]) -> None:
         """Have any number of `peers` approve a list, which may be too late or revoke another."""
@@ -73,10 +68,11 @@ class Operators:
 
     def withdraw_approval(self, peers: Sequence[SimulatedPeer]) -> None:
         peer = self._world.random.choice(peers)
-        approval = peer.approvals.amendments.get(get_approver_id(peer.member))
-        if approval and not approval.is_withdrawn:
+        decisions = (decision for _, decision in peer.request_file.requests)
+        if approval := next((d for d in decisions if isinstance(d, ApproveAmendments)), None):
             self._world.record_event("fault:withdrawal", peer.name)
-            self._save_approval(peer, replace(approval, is_withdrawn=True))
+            withdrawal = Withdraw(subject="amendments", base=approval.base, digest=approval.digest)
+            peer.submit_decision(withdrawal)
         else:
             self.amend_run(peers)
 
@@ -91,7 +87,7 @@ class Operators:
 
     def settle_fork(self, peers: Sequence[SimulatedPeer]) -> None:
         """End a disagreement that keeps a fork from committing its first step."""
-        if self._checker.approvals.fork_step == len(self._checker.records):
+        if self._checker.decisions.state.is_fork_undecided:
             self.approve_list(peers, self._checker.run.amendments)
 
     def extend_run(self, peers: Sequence[SimulatedPeer], step_count: int) -> list[SimulatedPeer]:
@@ -157,11 +153,13 @@ class Operators:
                 self._world.record_event("fork_after_end_of_log", peer.name)
             peer.disk.replace_contents(disk.copy_synced().copy_contents())
             peer.vote_digest_disk.replace_contents({})
-            peer.approvals, peer.fork_point = ApprovalSet(), ForkPoint(step=step, departed=departed)
+            peer.request_file, peer.fork_point = (
+                RequestFile(),
+                ForkPoint(step=step, departed=departed),
+            )
             pinned = tuple(m for m in known if m.name not in departed)
             peer.member = remaining[peer.name]
             peer.members_file = MembersFile(pinned, known_step, b"")
-            peer.upgrade_file = UpgradeFile()
         latest_amendments = checker.run.amendments
         checker.start_fork(next(filter(None, states)))
         checker.bad_disks = {p.name: step for p, s in zip(peers, states, strict=True) if not s}
@@ -223,15 +221,9 @@ class Operators:
     def approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
         if amendments not in self._approved_lists:
             self._approved_lists.append(amendments)
-        step, committed = len(self._checker.records), self._checker.run.amendments
-        approval = AmendmentApproval.from_lists(step, [committed], amendments)
+        approval = ApproveAmendments.from_list(self._checker.decisions.state.position, amendments)
         for peer in peers:
-            self._save_approval(peer, approval)
-
-    def _save_approval(self, peer: SimulatedPeer, approval: AmendmentApproval) -> None:
-        approval = replace(approval, sequence=self.get_next_sequence())
-        self._checker.approvals.record_decision(peer, approval)
-        peer.approve_change(approval)
+            peer.submit_decision(approval)
 
     def _draw_amendment(self, from_step: int) -> Amendment:
         """It never changes `steps`, so that the phases of a simulation keep their lengths."""

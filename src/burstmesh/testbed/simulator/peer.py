@@ -1,20 +1,13 @@
 """One lab's machine: its disks, and the peer process with the real mesh node, storage and pool."""
 
 from collections.abc import Callable
-from functools import partial
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
 
-from burstmesh.config.approvals import (
-    AmendmentApproval,
-    ApprovalSet,
-    MemberApproval,
-)
 from burstmesh.config.members import ForkPoint, Member
 from burstmesh.config.pool import PoolConfig
-from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.membership import (
     MemberChange,
     Members,
@@ -22,12 +15,13 @@ from burstmesh.mesh.consensus.membership import (
     keep_local_addresses,
 )
 from burstmesh.mesh.context import NodePorts, NodeSettings
+from burstmesh.mesh.decisions.commands import Decision
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.mesh.messages import MeshMessage
 from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.step_contribution import WorkerPool
 from burstmesh.net.frames import WireProtocol
 from burstmesh.peer.core import PeerCore, PoolSetup
-from burstmesh.pool.fault_records import FaultRecords, FaultRecordStorage
 from burstmesh.runtime import Identity, Link, LinkHandler, Traffic
 from burstmesh.storage.files import Directory, WriteError
 from burstmesh.storage.identity import RunIdentity
@@ -89,8 +83,6 @@ class PeerChecker(Protocol):
 
     def check_commit(self, peer: "SimulatedPeer", record: StepRecord, /) -> None: ...
 
-    def check_proposal(self, peer: "SimulatedPeer", record: StepRecord, /) -> None: ...
-
     def check_state(self, peer: "SimulatedPeer", state: TrainingState, /) -> None: ...
 
     def check_sent_message(self, peer: "SimulatedPeer", message: Any, /) -> None: ...
@@ -118,10 +110,8 @@ class SimulatedPeer:
         self.pinned_members, self.pinned_members_step = founders, 0
         self._pinned_record_hash = b""
         self.fork_point: ForkPoint | None = None
-        self.approvals = ApprovalSet()
-        """The files of this lab's own approvals, and its peer's copy of every lab's."""
-        self.upgrade_file = UpgradeFile()
-        self.fault_records = FaultRecords()
+        self.request_file = RequestFile()
+        self._unsaved_decisions: dict[int, Decision] = {}
         self.before_start: Callable[[], None] = lambda: None
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
@@ -177,17 +167,27 @@ class SimulatedPeer:
         """Kill the process. Its workers exit when their links close."""
         self.host.stop(resets_links=not loses_power)
         self.node = None
+        for request_id in list(self._unsaved_decisions):  # Their commands save them now.
+            decision = self._unsaved_decisions.pop(request_id)
+            self.request_file = self.request_file.add_request(request_id, decision)
         if loses_power:
             self.disk.lose_power(self._world.random)
             self.vote_digest_disk.replace_contents({})
 
-    def approve_change(self, approval: AmendmentApproval | MemberApproval) -> None:
-        self.add_approvals(ApprovalSet.from_member(self.member, approval))
+    def submit_decision(self, decision: Decision) -> int:
+        """Return the request's id. Only the log can refuse it."""
+        request_id = self._world.random.getrandbits(62)
 
-    def add_approvals(self, own: ApprovalSet) -> None:
-        self.approvals = self.approvals.merge(own)
+        def finish_write() -> None:
+            del self._unsaved_decisions[request_id]
+
         if self.node:
-            self.node.ledger.add_approvals(own)
+            self._unsaved_decisions[request_id] = decision
+            file = self.node.decisions.own.file.add_request(request_id, decision)
+            self.node.decisions.save_file(file, finish_write)
+        else:
+            self.request_file = self.request_file.add_request(request_id, decision)
+        return request_id
 
     def describe_state(self) -> str:
         if self.node is None:
@@ -255,7 +255,8 @@ class SimulatedPeer:
             measure_cpu_s=lambda: process.cpu_s,
             create_initial_state=lambda: create_initial_state(scenario),
             get_wall_time=process.get_time,
-            save_approvals=self._save_approvals,
+            request_file=self.request_file,
+            save_request_file=self._save_request_file,
             save_members=self._save_pinned_members,
             pin_members=lambda _: self._close_unpinned_links(),
             on_commit=lambda record: self._checker.check_commit(self, record),
@@ -281,13 +282,11 @@ class SimulatedPeer:
             self.launcher,
             self.launcher.peer_memory,
             self.launcher.create_peer_compute(scenario.run),
-            FaultRecordStorage(self.fault_records, self._queue_records),
         )
         core = self._core = PeerCore(
             settings, ports, pool_setup, membership, store, restored, vote_file, self._start_pool()
         )
         self.node, self.pool = core.node, core.pool
-        core.node.ledger.add_approvals(self.approvals)
         host.services[MESH_PROTOCOL.name] = core.node.links
         host.services[POOL_PROTOCOL.name] = core.pool
         _copy_received_payloads(core.node)
@@ -312,9 +311,9 @@ class SimulatedPeer:
         role, name = remote.identity
         return role == "worker" or (name, remote.certificate) in pinned
 
-    def _save_approvals(self, approvals: ApprovalSet) -> None:
-        self._start_write("approvals.json")
-        self.approvals = self.approvals.merge(approvals)
+    def _save_request_file(self, file: RequestFile) -> None:
+        self._start_write("requests.json")
+        self.request_file = file
 
     def _save_pinned_members(self, change: MemberChange) -> None:
         self._start_write("members.toml")
@@ -337,14 +336,6 @@ class SimulatedPeer:
             except WriteError:
                 self.process.call_later(1.0, self._copy_latest_members)
 
-    def _queue_records(self, records: FaultRecords, on_saved: Callable[[], None]) -> None:
-        assert self.node
-        self.node.disk.submit(partial(self._save_records, records), on_saved)
-
-    def _save_records(self, records: FaultRecords) -> None:
-        self._start_write("hosts.json")
-        self.fault_records = records
-
     def _start_write(self, name: str) -> None:
         self._reach_fault_point("disk")
         if error := self.get_write_error(name):
@@ -358,8 +349,6 @@ class SimulatedPeer:
     def _handle_event(self, name: str, step: int) -> None:
         if name == "apply" and self.node:
             self._checker.check_state(self, self.node.replica.state)
-        if name == "new_proposal" and self.node and (record := self.node.decision.get_record()):
-            self._checker.check_proposal(self, record)
         self._reach_fault_point(name)
 
     def _reach_fault_point(self, event_name: str) -> None:

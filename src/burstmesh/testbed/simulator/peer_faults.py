@@ -8,10 +8,8 @@ from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import ApprovalSet
-from burstmesh.directory.upgrades import UpgradeFile
 from burstmesh.mesh.consensus.membership import Members
-from burstmesh.pool.fault_records import FaultRecords
+from burstmesh.mesh.decisions.requests import RequestFile
 from burstmesh.storage.files import DiskFullError, WriteError
 from burstmesh.testbed.memory_faults import flip_bit, miscompute_next_evaluation
 from burstmesh.testbed.schedule import MemoryTarget
@@ -35,10 +33,8 @@ class MembersBackup(NamedTuple):
 
 class _Backup(NamedTuple):
     contents: dict[str, bytes]
-    approvals: ApprovalSet = ApprovalSet()
-    upgrade_file: UpgradeFile = UpgradeFile()
+    request_file: RequestFile = RequestFile()
     members_file: MembersBackup | None = None
-    fault_records: FaultRecords = FaultRecords()
 
 
 def get_tolerated_disk_count(member_count: int) -> int:
@@ -59,8 +55,8 @@ class PeerFaultInjector(FaultInjector):
 
     def save_backups(self) -> None:
         for peer in self._checker.peers.values():
-            files = peer.approvals, peer.upgrade_file, self._back_up_members(peer)
-            backup = _Backup(peer.disk.copy_contents(), *files, peer.fault_records)
+            files = peer.request_file, self._back_up_members(peer)
+            backup = _Backup(peer.disk.copy_contents(), *files)
             self._backups.setdefault(peer.name, []).append(backup)
 
     def discard_backups(self) -> None:
@@ -211,9 +207,9 @@ class PeerFaultInjector(FaultInjector):
         def restore_backup(peer: SimulatedPeer) -> None:
             backups = self._backups.get(peer.name, [_Backup({})])
             backup = self._random.choice([backups[-1], *backups[-4:], backups[0]])
-            contents, peer.approvals, peer.upgrade_file, members_file, evidence = backup
+            contents, request_file, members_file = backup
             self._restore_members(peer, members_file)
-            self._replace_evidence(peer, evidence)
+            self._replace_request_file(peer, request_file)
             peer.disk.replace_contents(contents)
 
         self._damage_disk("disk_rollback", restore_backup)
@@ -308,18 +304,16 @@ class PeerFaultInjector(FaultInjector):
             peer.before_start = partial(self._copy_members_after_reboot, peer)
         peer.members_file = backup.file
 
-    def _replace_evidence(self, peer: SimulatedPeer, evidence: FaultRecords) -> None:
-        """Incomplete `evidence` makes every host unverified, until `readmit --unlisted`."""
+    def _replace_request_file(self, peer: SimulatedPeer, file: RequestFile) -> None:
+        """An incomplete `file` makes every host unverified, until `readmit --unlisted`."""
 
         def readmit_hosts() -> None:
             peer.stop()
-            peer.fault_records = replace(peer.fault_records, is_incomplete=False)
+            peer.request_file = replace(peer.request_file, is_incomplete=False)
             peer.start()
 
-        if evidence != peer.fault_records:
-            self._world.record_event("evidence_replacement", peer.name)
-        peer.fault_records = evidence
-        if evidence.is_incomplete:
+        peer.request_file = file
+        if file.is_incomplete:
             self._schedule_end(readmit_hosts, self._random.uniform(1, 30))
 
     def _copy_members_after_reboot(self, peer: SimulatedPeer) -> None:

@@ -7,9 +7,9 @@ from itertools import product
 
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import MemberApproval
 from burstmesh.config.members import Member, changes_lone_status
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.testbed.simulator.checker import Checker
 from burstmesh.testbed.simulator.directory_faults import DirectoryFaultInjector
 from burstmesh.testbed.simulator.network import Network
@@ -434,13 +434,12 @@ class Simulation:
 
     def _approve_members(self) -> None:
         assert self._peer_faults.pending_members
-        approval = MemberApproval(
-            sequence=self.operators.get_next_sequence(),
-            membership_step=self.checker.membership_step,
+        approval = ApproveMembers(
+            base=(self.checker.membership_step, 0),
             members=self._peer_faults.pending_members,
         )
         for peer in self._list_members():
-            peer.approve_change(approval)
+            peer.submit_decision(approval)
 
     def _has_adopted_members(self, peer: SimulatedPeer) -> bool:
         """A fork's members.toml may omit the departed members."""

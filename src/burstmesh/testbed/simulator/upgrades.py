@@ -7,10 +7,10 @@ other's links, and exchange only the notes of their handshakes.
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
-from burstmesh.config.approvals import get_approver_id
-from burstmesh.directory.upgrades import UPGRADE_FILE_NAME, Upgrade, UpgradeFile
-from burstmesh.errors import InputError
+from burstmesh.directory.upgrades import UPGRADE_FILE_NAME
 from burstmesh.mesh.consensus.membership import Members
+from burstmesh.mesh.consensus.recovery import get_recovery_counts
+from burstmesh.mesh.decisions.commands import StageUpgrade, Upgrade
 from burstmesh.peer.upgrade import Upgrader
 from burstmesh.storage.files import WriteError
 from burstmesh.testbed.simulator.checker import Checker
@@ -25,26 +25,17 @@ class UpgradablePeer(SimulatedPeer):
     staged_upgrades: frozenset[Upgrade] = frozenset()
     """All that its lab has ever staged."""
     on_upgrade: Callable[["UpgradablePeer", Upgrade], None]
-    _upgrade_sequence = 0
-    _marked_sequence: int | None = None
-    """That of the staged upgrade's marker in /dev/shm."""
-
-    def stop(self, loses_power: bool = False) -> None:
-        super().stop(loses_power)
-        if loses_power:
-            self._marked_sequence = None
 
     def stage_upgrade(self, upgrade: Upgrade | None) -> None:
         """Run `burstmesh upgrade`, or for None, `upgrade --withdraw`."""
-        self._upgrade_sequence += 1
-        if self.node:
-            self.upgrader.stage_upgrade(upgrade, self._upgrade_sequence)
-        if self.upgrade_file.staged or (self.upgrade_file.applied and not upgrade):
-            self.add_approvals(self.upgrade_file.create_withdrawal(get_approver_id(self.member)))
-        self.upgrade_file = UpgradeFile(staged=upgrade, sequence=self._upgrade_sequence)
-        self._marked_sequence = self._upgrade_sequence if upgrade else None
+        is_reversion = not upgrade and self.version in (u.new_version for u in self.staged_upgrades)
+        self.submit_decision(StageUpgrade(upgrade=upgrade, is_reversion=is_reversion))
         if upgrade:
             self.staged_upgrades |= {upgrade}
+
+    def has_staged(self, upgrade: Upgrade) -> bool:
+        decisions = (decision for _, decision in self.request_file.requests)
+        return any(isinstance(d, StageUpgrade) and d.upgrade == upgrade for d in decisions)
 
     def install_version(self, version: str) -> None:
         self.version = version
@@ -55,11 +46,7 @@ class UpgradablePeer(SimulatedPeer):
     def _start_node(self) -> None:
         super()._start_node()
         if self.node:
-            upgrader = Upgrader(self.process, self.node, self.member, "run", self._start_check)
-            upgrades = self.upgrade_file
-            is_suspended = self._marked_sequence != upgrades.sequence
-            staged = upgrades.get_staged(self.version)
-            upgrader.stage_upgrade(staged, upgrades.sequence, is_suspended)
+            upgrader = Upgrader(self.process, self.node, "run", self._start_check)
             self.upgrader, self.host.version = upgrader, self.version
             self.host.create_note = upgrader.create_note
             self.host.handle_note = upgrader.handle_note
@@ -78,8 +65,6 @@ class UpgradablePeer(SimulatedPeer):
             except WriteError:
                 return
             self.on_upgrade(self, upgrade)
-            self.upgrade_file = self.upgrade_file.apply_upgrade(upgrade)
-            self._marked_sequence = None
             self.install_version(upgrade.new_version)
 
 
@@ -104,18 +89,18 @@ class UpgradeOperators:
         generator, peers = self._world.random, self._list_members()
         if self._upgrade is None:
             step = len(self._checker.records) + generator.randint(0, 2)
-            count = generator.choice([len(peers) // 2, len(peers) // 2 + 1, len(peers)])
+            count = generator.choice([len(peers) // 2, len(peers) - 1, len(peers)])
             self.start_upgrade(generator.sample(peers, count), step)
         elif (peer := generator.choice(peers)).version == self._upgrade.new_version:
             self._world.record_event("fault:upgrade_reversion", peer.name)
             peer.stage_upgrade(None)
             peer.install_version(self._upgrade.old_version)
-        elif peer.upgrade_file.staged == self._upgrade:
+        elif peer.has_staged(self._upgrade):
             self._world.record_event("fault:upgrade_withdrawal", peer.name)
-            self._stage_upgrade(peer, None)
+            peer.stage_upgrade(None)
         else:
             self._world.record_event("fault:late_upgrade_approval", peer.name)
-            self._stage_upgrade(peer, self._upgrade)
+            peer.stage_upgrade(self._upgrade)
 
     def start_upgrade(self, approvers: Sequence[UpgradablePeer], step: int) -> None:
         self._upgrade_count += 1
@@ -128,7 +113,7 @@ class UpgradeOperators:
         )
         self._world.record_event("fault:upgrade", (step, len(approvers)))
         for peer in approvers:
-            self._stage_upgrade(peer, self._upgrade)
+            peer.stage_upgrade(self._upgrade)
 
     def finish_upgrade(self, timeout_s: float) -> None:
         """Have every lab stage it, without faults. Every peer must then upgrade by itself."""
@@ -137,7 +122,7 @@ class UpgradeOperators:
         peers = [peer for peer in self._peers if not peer.is_retired]
         for peer in peers:
             if peer.version != upgrade.new_version:
-                self._stage_upgrade(peer, upgrade)
+                peer.stage_upgrade(upgrade)
 
         def is_finished() -> bool:
             return all(peer.version == upgrade.new_version for peer in self._list_members())
@@ -165,20 +150,14 @@ class UpgradeOperators:
         names = {member.name for member in self._checker.members}
         return [peer for peer in self._peers if peer.name in names and not peer.is_retired]
 
-    def _stage_upgrade(self, peer: UpgradablePeer, upgrade: Upgrade | None) -> None:
-        try:
-            peer.stage_upgrade(upgrade)
-        except InputError:
-            self._world.record_event("refused_upgrade_decision", peer.name)
-
     def _check_upgrade(self, peer: UpgradablePeer, upgrade: Upgrade) -> None:
-        """P4: a peer upgrades only after the step, and if a majority has staged that version."""
+        """P4: a peer upgrades only after the step, and if a cold start's members have staged it."""
         self._world.record_event("upgraded", (peer.name, upgrade.new_version))
         records = self._checker.records
         names = {other.name for other in self._peers if upgrade in other.staged_upgrades}
         member_lists = [self._founders, *(record.members for record in records if record.members)]
         if len(records) < upgrade.step or not any(
-            2 * sum(member.name in names for member in members) > len(members)
+            sum(member.name in names for member in members) > get_recovery_counts(len(members))[1]
             for members in member_lists
         ):
             detail = f"after step {len(records)}, with approvers {sorted(names)}"
