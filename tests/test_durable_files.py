@@ -9,9 +9,11 @@ from pathlib import Path
 import pytest
 
 from burstmesh.cli.main import main
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES
 from burstmesh.directory.startup import lock_directory
 from burstmesh.durable_files import replace_file
 from burstmesh.errors import InputError
+from tests.support.decisions import save_fault_records
 from tests.support.runs import append_text, run_cli, write_run
 
 
@@ -106,18 +108,18 @@ def test_decisions_are_readable_by_the_peers_user_under_any_umask(tmp_path):
     run_cli("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
     append_text(directory / "run.toml", "[[amendments]]\nfrom_step = 3\nsteps = 9")
     (directory / "lock").touch()
-    initial_paths = set(directory.iterdir())
-    (directory / "hosts.json").write_text("damaged")
+    save_fault_records(directory)
+    for name in REQUEST_FILE_NAMES:
+        (directory / name).chmod(0o600)
     previous_umask = os.umask(0o077)
     try:
         run_cli("amend", directory)
         run_cli("amend", directory, "--withdraw")
         run_cli("credential", directory, "--revoke-all")
-        run_cli("readmit", directory, "--unlisted")
+        run_cli("readmit", directory, "faulty")
     finally:
         os.umask(previous_umask)
-    paths = [p for p in set(directory.iterdir()) - initial_paths if p.suffix in (".json", ".toml")]
-    assert len(paths) >= 3
+    paths = [directory / name for name in REQUEST_FILE_NAMES]
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o644}
     assert stat.S_IMODE(directory.stat().st_mode) == 0o700
 

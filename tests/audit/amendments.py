@@ -71,11 +71,11 @@ async def expect_no_change(mesh: Mesh, name: str, case: str) -> None:
 
 
 def back_up_lab(mesh: Mesh, name: str) -> None:
-    """Copy the data, the lab's own approval and its copy of the others'."""
+    """Copy the data, and the lab's own requests."""
     faults.back_up_disk(mesh, name)
     backup = mesh.directory / f"backup-approvals-{name}"
     backup.mkdir(exist_ok=True)
-    for file_name in ("own-approvals.json", "approvals.json", "run.toml"):
+    for file_name in ("requests.json", "requests-copy.json", "run.toml"):
         if (path := mesh.directory / name / file_name).exists():
             shutil.copy(path, backup)
 

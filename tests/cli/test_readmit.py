@@ -1,16 +1,14 @@
 """The `readmit` command."""
 
 import sys
-from unittest.mock import ANY
 
-import msgspec
 import pytest
 
 from burstmesh.cli.main import main
-from burstmesh.directory.fault_record_file import FAULT_RECORDS_FILE_NAME, open_fault_records
 from burstmesh.directory.startup import lock_directory
 from burstmesh.pool.fault_records import FaultRecord, FaultRecords
 from burstmesh.transfer.messages import Host
+from tests.support.decisions import load_fault_records, save_fault_records
 from tests.support.runs import write_run
 
 
@@ -33,37 +31,33 @@ def test_readmit_removes_only_the_named_host_of_a_stopped_peer(
     first, second = (FaultRecord(Host(name), "failed", frozenset([(name, "")])) for name in "xy")
     quarantines = tuple(FaultRecord(Host(name), "differs") for name in "xz")
     records = FaultRecords(exclusions=(first, second), quarantines=quarantines)
-    (directory / FAULT_RECORDS_FILE_NAME).write_bytes(msgspec.json.encode(records))
+    save_fault_records(directory, records)
     monkeypatch.setattr("burstmesh.peer.control.client.REQUEST_TIMEOUT_S", 0.2)
     with lock_directory(directory):
         assert run_command("readmit", directory, "x") == 2
     assert "is in use" in capsys.readouterr().err
-    assert open_fault_records(directory, None).initial == records
+    assert load_fault_records(directory) == records
     assert run_command("readmit", directory, "x") == 0
     expected = FaultRecords(
         exclusions=(second,),
         quarantines=quarantines[1:],
-        readmission_events=ANY,
     )
-    assert open_fault_records(directory, None).initial == expected
+    assert load_fault_records(directory) == expected
 
 
 def test_readmit_unlisted_ends_only_the_audits_after_a_damaged_file(tmp_path, run_command, capsys):
     directory = tmp_path / "mesh/a"
     run_command("init", write_run(tmp_path), "--dir", directory.parent, "--peer", "a=127.0.0.1:1")
-    path = directory / FAULT_RECORDS_FILE_NAME
-    path.write_bytes(b"{")
+    save_fault_records(directory, FaultRecords(is_incomplete=True))
     for arguments in (["x"], [], ["x", "--unlisted"]):
         assert run_command("readmit", directory, *arguments) == 2
         assert "--unlisted" in capsys.readouterr().err
-    assert path.read_bytes() == b"{"
+    assert load_fault_records(directory).is_incomplete
     assert run_command("readmit", directory, "--unlisted") == 0
-    assert open_fault_records(directory, None).initial == FaultRecords(
-        readmission_events=ANY, exclusion_events=ANY
-    )
+    assert load_fault_records(directory) == FaultRecords()
     assert run_command("readmit", directory, "--unlisted") == 2
     exclusions = (FaultRecord(Host("x"), "failed", frozenset([("x", "")])),)
-    path.write_bytes(msgspec.json.encode(FaultRecords(exclusions=exclusions, is_incomplete=True)))
+    save_fault_records(directory, FaultRecords(exclusions=exclusions, is_incomplete=True))
     assert run_command("readmit", directory, "--unlisted") == 0
-    expected = FaultRecords(exclusions=exclusions, readmission_events=ANY)
-    assert open_fault_records(directory, None).initial == expected
+    expected = FaultRecords(exclusions=exclusions)
+    assert load_fault_records(directory) == expected

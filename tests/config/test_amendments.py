@@ -2,11 +2,8 @@ import tomllib
 
 import pytest
 
-from burstmesh.config.amendments import find_first_change
-from burstmesh.config.approvals import AmendmentApproval, AmendmentHistory
 from burstmesh.config.fingerprint import get_config_fields
 from burstmesh.config.loader import format_run_config, load_run_config
-from burstmesh.config.run import Amendment
 from burstmesh.errors import InputError
 from tests.support.runs import create_run
 
@@ -103,32 +100,3 @@ def test_weights_are_part_of_the_identity(tmp_path):
         for weight in (0.3, 0.4)
     ]
     assert get_config_fields(runs[0]) != get_config_fields(runs[1])
-
-
-@pytest.mark.parametrize("is_version_1", [False, True])
-def test_approval_is_void_once_the_committed_list_has_changed(is_version_1):
-    first, second = (Amendment(from_step=step, skip_batches=1) for step in (30, 40))
-    approval = AmendmentApproval.from_lists(
-        None if is_version_1 else 5, [(first,)], (first, second)
-    )
-    changes = {0: (), 2: (first,)}
-    assert approval.is_outstanding(AmendmentHistory(9, (first,), changes))
-    changes |= {6: (first, second), 8: (first,)}
-    assert not approval.is_outstanding(AmendmentHistory(9, (first,), changes))
-
-
-def test_approval_changes_only_future_steps_that_its_operator_has_seen():
-    first, second, other = (Amendment(from_step=s, skip_batches=1) for s in (3, 8, 9))
-
-    def is_outstanding(base, approved, committed, step):
-        approval = AmendmentApproval.from_lists(1, [base], approved)
-        return approval.is_outstanding(AmendmentHistory(step, committed, {0: (), 1: committed}))
-
-    assert is_outstanding((), (first,), (), 2)
-    assert not is_outstanding((), (first,), (), 3)
-    assert not is_outstanding((), (first,), (first,), 2)
-    assert is_outstanding((), (first, second), (first,), 5)
-    assert is_outstanding((first, second), (first, other), (first, second), 7)
-    assert not is_outstanding((first, second), (first, other), (first, second), 8)
-    assert not is_outstanding((), (first,), (first, second), 5)
-    assert find_first_change((first, second), (first, other)) == 8

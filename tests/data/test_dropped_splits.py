@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet
 from burstmesh.data.corpus import open_corpus
 from burstmesh.directory import startup
 from burstmesh.errors import InputError, UnavailableError
@@ -69,10 +68,8 @@ def test_peer_that_may_lag_starts_without_files_that_a_later_step_drops(
     run = create_run(tmp_path, amendments=[{"from_step": 3, **CHANGES["train-0.bin"]}])
     pinned = open_corpus(run, tmp_path / "manifest.bin").pin_amendments(run.amendments)
     lists = dict.fromkeys(("log", "config", "approval"), ()) | {origin: pinned}
-    approval = AmendmentApproval.from_lists(1, [()], lists["approval"])
     monkeypatch.setattr(startup, "read_committed_amendments", lambda path: (1, lists["log"]))
-    ledger = ApprovalSet(amendments={"other/00000000": approval})
-    monkeypatch.setattr(startup, "load_all_approvals", lambda path: ledger)
+    monkeypatch.setattr(startup, "list_proposed_lists", lambda path: [lists["approval"]])
     run = replace(run, amendments=lists["config"])
     (tmp_path / "corpus/train-0.bin").unlink()
     with pytest.raises(InputError, match=r"train-0\.bin"):

@@ -2,17 +2,14 @@
 
 from unittest.mock import Mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from burstmesh.config.amendments import MAX_LIST_BYTES
-from burstmesh.config.approvals import AmendmentApproval, ApprovalSet
 from burstmesh.config.run import Amendment, EvaluationChange
 from burstmesh.directory.amendments import CommittedAmendments, prepare_amendments
 from burstmesh.errors import InputError
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
-from burstmesh.mesh.messages import ApprovalReport, Heartbeat, ItemKey
+from burstmesh.mesh.messages import ItemKey
 from burstmesh.mesh.replication.fetch_server import FetchServer
 from burstmesh.mesh.replication.repair import decode_records
 from burstmesh.peer.mesh_protocol import MAX_MESSAGE_BYTES
@@ -40,22 +37,6 @@ def test_reply_with_records_of_the_largest_list_fits(tmp_path):
     payload = neighbors.get_link().send.call_args.args[1]
     assert len(payload) <= MAX_MESSAGE_BYTES
     assert decode_records(payload)[0].step == 3
-
-
-def test_largest_approvals_of_all_labs_arrive_in_messages_that_fit():
-    approval = AmendmentApproval.from_lists(0, [()], create_amendments(MAX_LIST_BYTES))
-    expected = ApprovalSet(amendments={f"lab-{index}": approval for index in range(6)})
-    runtime, neighbors = Mock(), Mock()
-    ledger = ApprovalLedger(runtime, Mock(), Mock(), neighbors, Mock(), Mock())
-    ledger.add_approvals(expected)
-    received = ApprovalSet()
-    for index in range(6):
-        runtime.get_time.return_value = 10.0 * index
-        ledger.handle_heartbeat("b", Heartbeat(approvals=ApprovalReport(received.sequences)))
-        message = neighbors.send.call_args.args[1]
-        assert len(msgspec.msgpack.encode(message)) <= MAX_MESSAGE_BYTES
-        received = received.merge(message.approvals)
-    assert received.sequences == expected.sequences
 
 
 def test_list_beyond_the_limit_is_refused_before_any_scan(tmp_path):

@@ -232,7 +232,7 @@ def get_state_after_a_minute(durations_s, cause=None, earlier_cause=None):
         node.disk.error, node.contribution.corpus_error = cause == "disk", cause == "corpus"
         node.pool_checks.is_canary_disputed.return_value = cause == "canary"
         node.contribution.are_weights_disputed = False
-        node.amendments.is_fork_undecided = cause == "fork"
+        node.decisions.is_fork_undecided = cause == "fork"
 
     monitor, heartbeat, now = MagicMock(divergence=None, _latest_step=None), Mock(), 0
     for name in ("_lacks_voters_or_workers", "_is_first_step_blocked"):

@@ -1,7 +1,6 @@
 import asyncio
 import ssl
 import time
-from datetime import datetime, timedelta
 from functools import partial
 from types import SimpleNamespace
 
@@ -10,8 +9,11 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import utils
 from msgspec.structs import replace
 
+from burstmesh.cli.commands.credential import _revoke_credential
+from burstmesh.directory import decisions
 from burstmesh.errors import InputError
-from burstmesh.net import revocation_file, transport
+from burstmesh.mesh.decisions.commands import RevokeAll
+from burstmesh.net import transport
 from burstmesh.net.credential import Revocations, parse_token
 from burstmesh.net.frames import encode_credential_update
 from burstmesh.net.identity import (
@@ -21,9 +23,19 @@ from burstmesh.net.identity import (
     renew_worker_certificate,
     save_member_credential,
 )
+from burstmesh.peer.control import requests
+from burstmesh.peer.control.client import submit_decision
 from tests.net.nodes import CREDENTIALS, Node, Note, create_worker, run_on_loop
+from tests.support.decisions import load_revocations
 from tests.support.links import wait_until
 from tests.support.runs import run_cli, write_run
+
+
+@pytest.fixture
+def directory(tmp_path):
+    """That of a lab with generation 0."""
+    save_member_credential(CREDENTIALS["a"], tmp_path)
+    return tmp_path
 
 
 def issue_credential(lifetime_s=600, generation=0, **options):
@@ -34,14 +46,14 @@ def issue_credential(lifetime_s=600, generation=0, **options):
 @pytest.mark.parametrize("is_local", [False, True])
 @pytest.mark.parametrize("revokes_all", [False, True])
 @run_on_loop
-async def test_peer_and_workers_close_and_refuse_a_revoked_worker(tmp_path, revokes_all, is_local):
+async def test_peer_and_workers_close_and_refuse_a_revoked_worker(directory, revokes_all, is_local):
     credential = issue_credential()
     peer, revoked = Node(CREDENTIALS["a"]), Node(credential)
     if revokes_all:
-        revocation_file.revoke_all_credentials(tmp_path)
+        submit_decision(directory, RevokeAll.draw_generation())
     else:
-        revocation_file.revoke_credential(tmp_path, credential)
-    revocations = revocation_file.load_revocations(tmp_path)
+        _revoke_credential(directory, credential)
+    revocations = load_revocations(directory)
     running, later = (Node(issue_credential(generation=revocations.generation)) for _ in range(2))
     valid_link = await running.connect(peer, is_local=is_local)
     pairs = [(revoked, peer), (revoked, running), (running, revoked)]
@@ -73,7 +85,7 @@ def negate_signature(credential):
 
 @pytest.mark.parametrize("has_serial_number", [False, True])
 @run_on_loop
-async def test_both_forms_of_a_signature_are_revoked(tmp_path, monkeypatch, has_serial_number):
+async def test_both_forms_of_a_signature_are_revoked(directory, monkeypatch, has_serial_number):
     if not has_serial_number:  # As in credentials and revocations of an earlier release.
         create_name = x509.Name
 
@@ -86,58 +98,11 @@ async def test_both_forms_of_a_signature_are_revoked(tmp_path, monkeypatch, has_
     peer = Node(CREDENTIALS["a"])
     for credential in credentials:
         assert (await Node(negate_signature(credential)).connect(peer)).is_open
-        revocation_file.revoke_credential(tmp_path, credential)
-        peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+        _revoke_credential(directory, credential)
+        peer.transport.set_revocations(load_revocations(directory))
         for form in (credential, negate_signature(credential)):
             link = await Node(form).connect(peer)
             assert not link.is_open and link.close_reason.endswith("credential is revoked")
-
-
-@run_on_loop
-async def test_revoke_all_covers_generations_that_a_restored_file_lacks(tmp_path):
-    path, peer = tmp_path / "revocations.json", Node(CREDENTIALS["a"])
-    path.write_text(backup := '{"version": 1, "generation": 1, "expiries": {}}')
-    for _ in range(3):
-        revocation_file.revoke_all_credentials(tmp_path)
-    worker = Node(issue_credential(600, revocation_file.load_revocations(tmp_path).generation))
-    path.write_text(backup)
-    revocation_file.revoke_all_credentials(tmp_path)
-    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
-    assert not (await worker.connect(peer)).is_open
-
-
-def shift_clock(monkeypatch, days):
-    class ShiftedClock(datetime):
-        @classmethod
-        def now(cls, tz=None):
-            return datetime.now(tz) + timedelta(days=days)
-
-    monkeypatch.setattr(revocation_file, "datetime", ShiftedClock)
-
-
-@run_on_loop
-async def test_revoke_all_after_a_restore_does_not_depend_on_the_clock(tmp_path, monkeypatch):
-    peer = Node(CREDENTIALS["a"])
-    shift_clock(monkeypatch, days=365)
-    for _ in range(64):
-        revocation_file.revoke_all_credentials(tmp_path)
-    revoked = Node(issue_credential(600, revocation_file.load_revocations(tmp_path).generation))
-    (tmp_path / "revocations.json").unlink()
-    shift_clock(monkeypatch, days=0)
-    revocation_file.revoke_all_credentials(tmp_path)
-    peer.transport.set_revocations(revocations := revocation_file.load_revocations(tmp_path))
-    worker = Node(issue_credential(600, revocations.generation))
-    assert (await worker.connect(peer)).is_open
-    await wait_until(lambda: worker.transport.revocations == revocations)
-    for target in (peer, worker):
-        assert not (await revoked.connect(target)).is_open
-
-
-def test_clock_that_is_ahead_drops_no_revocation(tmp_path, monkeypatch):
-    for days in (0, 365):
-        shift_clock(monkeypatch, days)
-        revocation_file.revoke_credential(tmp_path, issue_credential())
-    assert len(revocation_file.load_revocations(tmp_path).digests) == 2
 
 
 @run_on_loop
@@ -163,7 +128,7 @@ async def test_links_close_when_the_credential_expires():
 
 
 @run_on_loop
-async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(tmp_path):
+async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(directory):
     def renew_early(der, expiry_time):
         renewed_ders.append(der)
         return renew_worker_certificate(CREDENTIALS["a"], der, expiry_time + 60)
@@ -183,8 +148,8 @@ async def test_renewal_needs_a_renewable_credential_and_inherits_its_revocation(
     await wait_until(lambda: worker.transport.credential != credential)
     expiry_time = get_certificate_expiry(worker.transport.credential.certificate).timestamp()
     assert (await other.connect(worker)).expiry_time == expiry_time
-    revocation_file.revoke_credential(tmp_path, credential)
-    peer.transport.set_revocations(revocation_file.load_revocations(tmp_path))
+    _revoke_credential(directory, credential)
+    peer.transport.set_revocations(load_revocations(directory))
     assert (await worker.connect(peer)).close_reason.endswith("credential is revoked")
 
 
@@ -203,24 +168,20 @@ async def test_renewed_link_outlasts_its_first_expiry(monkeypatch, is_renewed):
     assert link.is_open == is_renewed
 
 
-def test_revocation_outlasts_the_renewals_of_an_expired_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(revocation_file, "MAX_REVOKED_COUNT", 2)
+def test_revocation_outlasts_the_renewals_of_an_expired_file(directory, monkeypatch):
+    """Expired ones are dropped only from a full list, since the clock may be ahead."""
+    for module in (decisions, requests):
+        monkeypatch.setattr(module, "MAX_REVOKED_COUNT", 2)
     credential = issue_credential(is_renewable=True)
     der = ssl.PEM_cert_to_DER_cert(credential.certificate)
     expired = replace(credential, certificate=renew_worker_certificate(CREDENTIALS["a"], der, 0))
-    for revoked in (expired, issue_credential(-10), issue_credential()):
-        revocation_file.revoke_credential(tmp_path, revoked)
-    assert len(revocation_file.load_revocations(tmp_path).digests) == 2
-
-
-def test_expired_entries_are_dropped_and_damage_is_named(tmp_path, monkeypatch):
-    monkeypatch.setattr(revocation_file, "MAX_REVOKED_COUNT", 2)
-    for lifetime_s in (600, -10, 600):
-        revocation_file.revoke_credential(tmp_path, issue_credential(lifetime_s))
-    assert len(revocation_file.load_revocations(tmp_path).digests) == 2
-    (tmp_path / "revocations.json").write_text("{")
-    with pytest.raises(InputError, match=r"revocations\.json"):
-        revocation_file.load_revocations(tmp_path)
+    for count, revoked in [(1, expired), (2, issue_credential(-10)), (2, issue_credential())]:
+        _revoke_credential(directory, revoked)
+        assert len(load_revocations(directory).digests) == count
+    with pytest.raises(InputError, match="use --revoke-all"):
+        _revoke_credential(directory, issue_credential())
+    submit_decision(directory, RevokeAll.draw_generation())
+    assert not load_revocations(directory).digests
 
 
 def test_credential_of_another_pool_is_not_revoked(tmp_path):
@@ -237,9 +198,9 @@ def test_credential_of_another_pool_is_not_revoked(tmp_path):
 def test_revoking_a_credential_of_another_directory_warns(tmp_path, fork_id, generation_offset):
     run_cli("init", write_run(tmp_path), "--dir", tmp_path, "--peer", "a")
     member = load_member_credential(directory := tmp_path / "a")
-    generation = revocation_file.load_revocations(directory).generation + generation_offset
+    generation = load_revocations(directory).generation + generation_offset
     token = issue_worker_token(member, "pilot", 600, generation, fork_id=fork_id)
     (path := tmp_path / "credential").write_text(token)
     result = run_cli("credential", directory, "--revoke", path)
     assert ("revoke it there too" in result.stderr) == bool(fork_id or generation_offset)
-    assert len(revocation_file.load_revocations(directory).digests) == 1
+    assert len(load_revocations(directory).digests) == 1

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.loader import load_run_config
 from burstmesh.directory import amendments
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.decisions import read_decisions
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.paxos import Ballot, Proposal, VoteState
@@ -18,6 +18,7 @@ from burstmesh.training.record import extend_fingerprint
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
 from tests.storage.test_store import flip_byte
+from tests.support.decisions import load_amendment_approval
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli
@@ -57,13 +58,13 @@ def test_approval_that_lapses_during_the_scan_is_refused(
     (peer,) = create_mesh(tmp_path, [1]).peers
     if has_earlier_approval:
         approve_rate(peer, 100)
-    previous = load_amendment_approval(peer.directory)
+    previous = read_decisions(peer.directory).file
     append_text(peer.directory / "run.toml", TABLE.format(from_step))
     prepare_amendments = amendments.prepare_amendments
     monkeypatch.setattr(amendments, "prepare_amendments", train_during_scan)
     with pytest.raises(InputError, match=expected):
         approve_amendments(peer.directory)
-    assert load_amendment_approval(peer.directory) == previous
+    assert read_decisions(peer.directory).file == previous
 
 
 def test_fork_whose_log_ends_before_its_step_names_no_past_step(tmp_path):

@@ -13,9 +13,9 @@ from burstmesh.directory.amendments import (
     load_amended_run,
     prepare_amendments,
 )
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, MeshSettings
+from tests.support.decisions import load_amendment_approval
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, create_run, run_cli, write_run
 

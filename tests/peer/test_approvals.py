@@ -5,10 +5,10 @@ import shutil
 import pytest
 
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import PEER_COMMAND, LocalMesh, MeshSettings
 from burstmesh.storage.reader import read_steps
+from tests.support.decisions import load_amendment_approval, wait_for_logs
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import create_run, run_cli
 
@@ -55,7 +55,6 @@ def test_revoked_amendment_stays_revoked_after_a_restore(tmp_path):
     copy_directory(second.directory, tmp_path / "backup")
     for peer in (second, third):
         assert "Revoked" in approve_list(peer, "")
-    # An approval counts only while its lab is reachable, so step 3 must need both.
     with run_peers([second, third], until_step=3):
         assert count_amendments(second) == 0
     with run_peers(peers, until_step=4):
@@ -116,24 +115,6 @@ def test_change_commits_beside_a_non_approver_once_the_late_approver_starts(tmp_
             wait_until(lambda: non_approver.has_step(step))
 
 
-def test_amendment_that_is_withdrawn_during_a_step_does_not_commit(tmp_path):
-    mesh = create_mesh(tmp_path, [0, 0, 0])
-    first, second, third = mesh.peers
-    for peer in (first, second):
-        approve_list(peer, "[[amendments]]\nfrom_step = 1\nsteps = 2000\n")
-    with mesh:
-        # No pool has a worker, so step 1 stays open with the approved list.
-        wait_until(lambda: (status := third.get_status()) and status.last_step == 2000)
-        approve_list(first, "")
-        run_cli("amend", second.directory, "--withdraw")
-        third.process.terminate()
-        third.wait_for_exit()
-        third.command = [*PEER_COMMAND, "--workers", "1"]
-        third.start()
-        mesh.wait_for_step(2)
-    assert count_amendments(first) == 0
-
-
 def test_revoked_extension_is_not_said_to_commit(tmp_path):
     run = create_run(tmp_path, steps=2, amendments=[{"from_step": 3, "steps": 4}])
     (peer,) = LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])).peers
@@ -149,6 +130,8 @@ def create_peer_with_revoked_extension(tmp_path):
         pass
     assert load_amended_run(peer.directory).last_step == 4
     approve_list(peer, "")
+    with run_peers([peer], until_step=2):
+        wait_for_logs(peer.directory)
     return peer
 
 
@@ -165,7 +148,29 @@ def test_commands_omit_an_extension_revoked_at_the_last_step(tmp_path):
 def test_withdrawal_of_another_extension_keeps_the_revocation(tmp_path):
     peer = create_peer_with_revoked_extension(tmp_path)
     approve_list(peer, "[[amendments]]\nfrom_step = 3\nsteps = 5\n")
-    assert "stays revoked" in run_cli("amend", peer.directory, "--withdraw").stdout
-    assert load_amended_run(peer.directory).last_step == 2
     run_cli("amend", peer.directory, "--withdraw")
-    assert load_amended_run(peer.directory).last_step == 4
+    with run_peers([peer], until_step=2):
+        wait_for_logs(peer.directory)
+    assert load_amended_run(peer.directory).last_step == 2
+
+
+def test_amendment_that_is_revoked_during_its_step_has_no_effect(tmp_path):
+    mesh = create_mesh(tmp_path, [0, 0, 0])
+    first, second, third = mesh.peers
+    for peer in (first, second):
+        approve_list(peer, "[[amendments]]\nfrom_step = 1\nsteps = 2000\n")
+    with mesh:
+        # No pool has a worker, so step 1 stays open with the approved list.
+        wait_until(lambda: (status := third.get_status()) and status.last_step == 2000)
+        wait_for_logs(first.directory, second.directory, third.directory)
+        assert (
+            "too late" in run_cli("amend", second.directory, "--withdraw", expected_status=2).stderr
+        )
+        approve_list(first, "")
+        assert "so it is committed" in approve_list(second, "")
+        third.process.terminate()
+        third.wait_for_exit()
+        third.command = [*PEER_COMMAND, "--workers", "1"]
+        third.start()
+        mesh.wait_for_step(2)
+    assert count_amendments(first) == 0

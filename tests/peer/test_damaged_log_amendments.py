@@ -10,11 +10,7 @@ from burstmesh import api
 from burstmesh.config.members import Member, format_members, load_members
 from burstmesh.directory import fork as fork_module
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import (
-    LEDGER_FILE_NAME,
-    OWN_APPROVALS_FILE_NAME,
-    load_amendment_approval,
-)
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
@@ -25,6 +21,7 @@ from burstmesh.storage.reader import StoredRun, find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 from burstmesh.training.record import hash_bytes
 from tests.peer.test_approvals import approve_rate, create_mesh
+from tests.support.decisions import load_amendment_approval
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
@@ -129,7 +126,7 @@ def test_fork_ignores_an_approval_that_a_later_vote_lacks(tmp_path):
 @pytest.mark.parametrize("has_corrupt_approvals", [False, True])
 def test_fork_approves_no_list_if_a_lost_step_may_have_changed_it(tmp_path, has_corrupt_approvals):
     remove_votes(directory := create_corrupt_parent(tmp_path))
-    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if has_corrupt_approvals else ():
+    for name in REQUEST_FILE_NAMES if has_corrupt_approvals else ():
         (directory / name).write_text("corrupt")
     output = fork_parent(directory, fork := tmp_path / "fork")
     assert load_amendment_approval(fork) is None
@@ -248,7 +245,7 @@ def test_fork_of_an_unstarted_fork_approves_no_unconfirmed_list(tmp_path, decisi
         approve_rate(LocalPeer(fork, [], []), 4)
     if decision == "withdrawn":
         run_cli("amend", fork, "--withdraw")
-    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if decision == "corrupt" else ():
+    for name in REQUEST_FILE_NAMES if decision == "corrupt" else ():
         (fork / name).write_text("corrupt")
     output = fork_parent(fork, second_fork := tmp_path / "second")
     assert load_amendment_approval(second_fork) is None

@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -10,34 +11,39 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
-from burstmesh.cli.withdrawal import submit_withdrawal
-from burstmesh.config.approvals import AmendmentApproval, MemberApproval
-from burstmesh.directory.approval_files import (
-    LEDGER_FILE_NAME,
-    OWN_APPROVALS_FILE_NAME,
-    create_decision,
-    load_amendment_approval,
-    load_ledger,
-)
+from burstmesh.config.run import Amendment
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES, read_decisions
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import lock_directory
 from burstmesh.errors import InputError
+from burstmesh.mesh.decisions.commands import (
+    ApproveAmendments,
+    ApproveMembers,
+    Revocation,
+    Revoke,
+    RevokeAll,
+)
 from burstmesh.monitoring.status import STARTING_SOCKET_NAME
-from burstmesh.net.credential import parse_token
-from burstmesh.net.identity import issue_worker_token, load_member_credential
-from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.control import client
-from burstmesh.peer.control.client import submit_approval, submit_request
-from burstmesh.peer.control.requests import SOCKET_NAME, Reply, RevokeCredentials, SaveApproval
-from burstmesh.peer.revocation_copies import RevocationCopies
+from burstmesh.peer.control.client import submit_decision, submit_request
+from burstmesh.peer.control.requests import SOCKET_NAME, Reply, SubmitDecision
+from burstmesh.pool.fault_records import FaultRecords
 from tests.peer.test_approvals import approve_rate, count_amendments, create_mesh
+from tests.support.credentials import dial_pool, issue_credential
+from tests.support.decisions import (
+    load_amendment_approval,
+    load_member_approval,
+    load_revocations,
+    save_fault_records,
+    wait_for_logs,
+)
+from tests.support.guests import call_command
 from tests.support.meshes import run_peers, wait_until
-from tests.support.runs import CLI_COMMAND, run_cli
+from tests.support.runs import CLI_COMMAND, run_cli, write_run
 from tests.test_durable_files import switch_user
 
-APPROVAL = AmendmentApproval.from_lists(0, [()], ())
+APPROVAL = ApproveAmendments.from_list((0, 0), (Amendment(from_step=9, skip_batches=1),))
 
 PEER_WITH_FAILING_WRITES = """
 import errno, os, pathlib
@@ -68,20 +74,19 @@ def connect_client(peer, monkeypatch):
 
 
 def test_concurrent_revocations_are_all_saved(peer):
-    member = load_member_credential(peer.directory)
-    requests = [RevokeCredentials(parse_token(issue_worker_token(member, "w"))) for _ in range(16)]
+    requests = [Revoke(revocations={f"{index}": Revocation(0, 0.0)}) for index in range(16)]
     with ThreadPoolExecutor(8) as executor:
-        list(executor.map(submit_request, [peer.directory] * 8, requests[:8]))
+        list(executor.map(submit_decision, [peer.directory] * 8, requests[:8]))
         peer.send_signal(signal.SIGKILL)  # It leaves its socket behind.
-        list(executor.map(submit_request, [peer.directory] * 8, requests[8:]))
+        list(executor.map(submit_decision, [peer.directory] * 8, requests[8:]))
     assert len(load_revocations(peer.directory).digests) == 16
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_command_returns_only_once_its_decision_is_durable(peer, is_killed):
-    (marker_path := peer.directory / f"{OWN_APPROVALS_FILE_NAME}.fails").touch()
+    (marker_path := peer.directory / f"{REQUEST_FILE_NAMES[0]}.fails").touch()
     with ThreadPoolExecutor() as executor:
-        result = executor.submit(submit_approval, peer.directory, APPROVAL)
+        result = executor.submit(submit_decision, peer.directory, APPROVAL)
         wait_until(lambda: "not voting until the disk accepts writes" in peer.read_output())
         is_early = result.done()
         if is_killed:
@@ -90,20 +95,16 @@ def test_command_returns_only_once_its_decision_is_durable(peer, is_killed):
             marker_path.unlink()
         result.result()
     assert not is_early
-    assert load_ledger(peer.directory).amendments
+    assert load_amendment_approval(peer.directory)
 
 
 def test_repeated_request_does_not_supersede_a_later_decision(peer):
-    request = SaveApproval(create_decision(peer.directory, APPROVAL))
+    request = SubmitDecision(request_id=1, decision=RevokeAll(generation=5))
     for _ in range(2):
-        submit_request(peer.directory, request)
-    ledger, key = load_ledger(peer.directory), RevocationCopies(peer.directory).ledger_key
-    ledger.hosts.pop(key, None)  # The running peer adds the copy of its revocations.
-    assert ledger == request.decision
-    submit_approval(peer.directory, replace(APPROVAL, is_withdrawn=True))
-    with pytest.raises(InputError, match="a later decision"):
-        submit_request(peer.directory, request)
-    assert load_amendment_approval(peer.directory).is_withdrawn
+        assert submit_request(peer.directory, request) == Reply()
+    submit_decision(peer.directory, RevokeAll(generation=6))
+    submit_request(peer.directory, request)
+    assert load_revocations(peer.directory).generation == 6
 
 
 def test_request_that_a_paused_peer_has_not_answered_has_no_effect(peer, monkeypatch):
@@ -111,9 +112,9 @@ def test_request_that_a_paused_peer_has_not_answered_has_no_effect(peer, monkeyp
     os.waitpid(peer.process.pid, os.WUNTRACED)
     with monkeypatch.context() as patch, pytest.raises(InputError, match="does not answer"):
         patch.setattr(client, "REQUEST_TIMEOUT_S", 0.2)
-        submit_approval(peer.directory, APPROVAL)
+        submit_decision(peer.directory, APPROVAL)
     peer.send_signal(signal.SIGCONT)
-    submit_request(peer.directory, RevokeCredentials(None))
+    submit_decision(peer.directory, RevokeAll.draw_generation())
     assert not load_amendment_approval(peer.directory)
 
 
@@ -124,8 +125,8 @@ def test_invalid_requests_are_refused(peer, monkeypatch):
             connection.shutdown(socket.SHUT_WR)
             assert msgspec.json.decode(stream.readlines()[-1], type=Reply).error
     with pytest.raises(InputError, match="member"):
-        submit_approval(peer.directory, MemberApproval(membership_step=0, members=()))
-    assert not load_ledger(peer.directory).members
+        submit_decision(peer.directory, ApproveMembers(base=(0, 0), members=()))
+    assert not load_member_approval(peer.directory)
     assert peer.get_status()
 
 
@@ -136,7 +137,7 @@ def test_running_peer_refuses_another_user(peer, monkeypatch):
     monkeypatch.chdir(peer.directory)
     revocations = load_revocations(peer.directory)
     with switch_user(61001, []), pytest.raises(InputError, match="not from user id 61001"):
-        submit_request(Path(), RevokeCredentials(None))
+        submit_decision(Path(), RevokeAll.draw_generation())
     assert load_revocations(peer.directory) == revocations
 
 
@@ -168,44 +169,69 @@ def test_starting_peer_waits_for_a_slow_command_but_not_for_a_slow_start(
             assert "waiting up to 300 s" in caplog.text
 
 
-@pytest.mark.parametrize("file_name", [LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME])
+@pytest.mark.parametrize("file_name", REQUEST_FILE_NAMES)
 def test_withdrawal_that_no_member_holds_outlasts_a_corrupt_file(tmp_path, file_name):
     first, second = peers = create_mesh(tmp_path, [1, 0]).peers
     approve_rate(first, 100)
     with run_peers(peers, until_step=1):
-        wait_until(lambda: load_ledger(second.directory).amendments)
+        wait_for_logs(first.directory, second.directory)
     run_cli("amend", first.directory, "--withdraw")
     (first.directory / file_name).write_text("{")
     approve_rate(second, 100)
     with run_peers(peers, until_step=4):
         assert count_amendments(second) == 0
-    assert '"is_withdrawn":true' in (first.directory / file_name).read_text()
-
-
-def test_running_peer_keeps_a_withdrawal_whose_files_are_corrupt(tmp_path):
-    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
-    for peer in peers:
-        approve_rate(peer, 100)
-    with run_peers([], until_step=3, other_peers=[first]):
-        wait_until(first.get_status)
-        submit_withdrawal(first.directory, load_amendment_approval(first.directory))
-        corrupt_approval_files(first)
-        with run_peers([second], until_step=3):
-            assert count_amendments(second) == 0
-    corrupt_approval_files(first)
-    assert "may have withdrawn" in run_cli("peer", first.directory, expected_status=2).stderr
-
-
-def corrupt_approval_files(peer):
-    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME):
-        (peer.directory / name).write_text("{")
+    assert '"Withdraw"' in (first.directory / file_name).read_text()
 
 
 def test_running_peer_readmits_hosts(tmp_path):
     (peer,) = create_mesh(tmp_path, [0]).peers
-    (peer.directory / "hosts.json").write_text("{")
+    save_fault_records(peer.directory, FaultRecords(is_incomplete=True))
     with run_peers([peer], until_step=0):
         assert "'other'" in run_cli("readmit", peer.directory, "other", expected_status=2).stderr
         run_cli("readmit", peer.directory, "--unlisted")
         peer.send_signal(signal.SIGKILL)
     run_cli("readmit", peer.directory, "--unlisted", expected_status=2)
+
+
+def test_request_file_with_any_flipped_bit_is_replaced_by_its_copy(tmp_path):
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    expected, path = read_decisions(peer.directory).file, peer.directory / REQUEST_FILE_NAMES[0]
+    content = path.read_bytes()
+    for bit_index in range(0, 8 * len(content), 3):
+        path.write_bytes((int.from_bytes(content) ^ (1 << bit_index)).to_bytes(len(content)))
+        assert read_decisions(peer.directory).file == expected
+
+
+def test_decision_without_a_majority_says_so_and_is_logged_later(tmp_path):
+    first, second, _ = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    leaked = issue_credential(first.directory, tmp_path / "leaked")
+    with run_peers([first], until_step=1):
+        assert dial_pool(first, leaked) == "admitted"
+        result = run_cli("credential", first.directory, "--revoke", leaked)
+        assert "not logged yet, since its peer reaches 1 of 3 members" in result.stderr
+        assert dial_pool(first, leaked) == "revoked"
+        assert first.get_status().approvals.unlogged_count == 1
+        first.send_signal(signal.SIGKILL)
+    with run_peers([first], until_step=1):
+        assert dial_pool(first, leaked) == "revoked"
+        with run_peers([second], until_step=1):
+            wait_for_logs(first.directory, second.directory)
+    assert read_decisions(second.directory).state.get_lab(first.name).revocations
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
+def test_roots_decisions_in_another_users_directory_count_for_that_user(tmp_path):
+    with tempfile.TemporaryDirectory() as root:  # The owner cannot enter `tmp_path`.
+        options = [f"--peer={name}=127.0.0.1:{port}" for port, name in enumerate("abc", 1)]
+        run_cli("init", write_run(tmp_path), "--dir", Path(root, "mesh"), *options)
+        for path in (root, *Path(root).rglob("*")):
+            os.chown(path, 61001, 61001)
+        call_command("invite", directory := Path(root, "mesh/a"), "d")
+        call_command("credential", directory, "--revoke-all")
+        expected = read_decisions(directory)
+        with switch_user(61001, []):
+            assert read_decisions(directory) == expected and "d" in expected.lab.invitations
+            call_command("invite", directory, "d", "--withdraw")
+        assert not read_decisions(directory).lab.invitations

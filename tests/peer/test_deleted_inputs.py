@@ -8,11 +8,11 @@ import pytest
 from burstmesh.config.amendments import list_added_streams
 from burstmesh.config.loader import load_run_config
 from burstmesh.data.corpus import open_corpus
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from tests.peer.test_amended_sources import format_mixture, write_tokens
+from tests.support.decisions import load_amendment_approval
 from tests.support.deployment import read_output
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import append_text, create_run, list_checksums, run_cli

@@ -9,16 +9,12 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.members import format_members, load_members, load_membership_step
-from burstmesh.directory import approval_files
-from burstmesh.directory.fault_record_file import open_fault_records
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES, read_decisions
 from burstmesh.directory.upgrades import load_upgrades
 from burstmesh.errors import InputError
-from burstmesh.net.revocation_file import load_revocations
 from burstmesh.peer.opened_peer import OpenedPeer, PeerOptions
 from burstmesh.peer.vote_digest import MemberDigests, get_vote_digest_path
-from burstmesh.pool.fault_records import FaultRecords
 from burstmesh.storage.reader import read_steps
-from burstmesh.storage.votes import VOTE_DIGEST_FILE_NAME
 from tests.peer.test_approvals import create_mesh
 from tests.peer.test_directory_copies import RUN_KEY, wait_for_file_clock
 from tests.support.meshes import run_peers, wait_until
@@ -70,32 +66,6 @@ def test_failed_copy_of_the_members_is_repeated(copy, monkeypatch):
     assert load_membership_step(MemberDigests(copy, RUN_KEY).find_latest_members()) == 5
 
 
-def test_failed_copy_of_the_fault_records_is_repeated(copy, monkeypatch):
-    digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
-    digests.open_directory()
-    storage = open_fault_records(
-        copy, lambda write, _: write(), lambda: path.parent, digests.write_copy
-    )
-    with monkeypatch.context() as patch:
-        failures = fail_path_method(patch, "replace", path)
-        storage.save(FaultRecords(is_incomplete=True), None)
-    assert failures
-    digests.repeat_failed_copies()
-    assert path.read_bytes() == (copy / path.name).read_bytes()
-
-
-def test_deleted_copy_of_the_fault_records_is_written_with_the_next_vote_digest(copy):
-    digests, path = MemberDigests(copy, RUN_KEY), get_vote_digest_path(copy) / "hosts.json"
-    digest_directory = digests.open_directory()
-    storage = open_fault_records(
-        copy, lambda write, _: write(), lambda: path.parent, digests.write_copy
-    )
-    storage.save(FaultRecords(is_incomplete=True), None)
-    shutil.rmtree(path.parent)
-    digest_directory.write(VOTE_DIGEST_FILE_NAME, 0, b"digest")
-    assert path.read_bytes() == (copy / path.name).read_bytes()
-
-
 @pytest.mark.parametrize(
     "name",
     [
@@ -110,22 +80,15 @@ def test_start_names_an_unreadable_file(copy, monkeypatch, name):
         OpenedPeer(copy, PeerOptions())
 
 
-@pytest.mark.parametrize(
-    ("name", "read_file"),
-    [
-        *(
-            (name, approval_files.load_all_approvals)
-            for name in approval_files.LEGACY_FILE_NAMES[:2]
-        ),
-        ("own-approvals.json", approval_files.load_all_approvals),
-        ("approvals.json", approval_files.load_ledger),
-        ("upgrades.toml", load_upgrades),
-        ("revocations.json", load_revocations),
-    ],
-)
-def test_unreadable_optional_file_does_not_count_as_missing(tmp_path, monkeypatch, name, read_file):
-    read_file(tmp_path)
-    (tmp_path / name).touch()
-    fail_path_method(monkeypatch, "open", tmp_path / name)
-    with pytest.raises(InputError, match=f"{name}.*{os.strerror(errno.EIO)}"):
-        read_file(tmp_path)
+def test_unreadable_upgrade_file_does_not_count_as_missing(tmp_path, monkeypatch):
+    load_upgrades(tmp_path)
+    (tmp_path / "upgrades.toml").touch()
+    fail_path_method(monkeypatch, "open", tmp_path / "upgrades.toml")
+    with pytest.raises(InputError, match=f"upgrades.toml.*{os.strerror(errno.EIO)}"):
+        load_upgrades(tmp_path)
+
+
+def test_unreadable_request_file_is_replaced_by_its_copy(copy, monkeypatch):
+    expected = read_decisions(copy)
+    failures = fail_path_method(monkeypatch, "open", copy / REQUEST_FILE_NAMES[0])
+    assert read_decisions(copy) == expected and failures

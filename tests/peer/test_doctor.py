@@ -160,10 +160,11 @@ def test_replaced_version_is_an_error(deployment):
     assert "has already upgraded" in list_errors(path.parent, 0.1)["directory"]
 
 
-@pytest.mark.parametrize("name", ["revocations.json", "ancestors.toml", "upgrades.toml"])
+@pytest.mark.parametrize("name", ["requests.json", "ancestors.toml", "upgrades.toml"])
 def test_corrupt_file_that_the_peer_refuses_is_an_error(deployment, name):
     deployment.run_init("--peer=a")
     (path := deployment.directory / "a" / name).write_text("{[")
+    (path.parent / "requests-copy.json").unlink()
     error = list_errors(path.parent, 0.1)["directory"]
     assert name in error and error in run_cli("peer", path.parent, expected_status=2).stderr
 

@@ -5,10 +5,10 @@ import shutil
 import pytest
 
 from burstmesh import api
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.storage.reader import read_steps
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.peer.test_damaged_log_amendments import remove_votes
+from tests.support.decisions import load_amendment_approval
 from tests.support.meshes import run_peers
 
 

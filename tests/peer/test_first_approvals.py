@@ -6,16 +6,15 @@ import shutil
 import pytest
 
 from burstmesh.config.amendments import list_added_streams
-from burstmesh.config.approvals import AmendmentHistory
 from burstmesh.config.members import load_members
 from burstmesh.directory import amendments
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
 from tests.peer import test_fork_members
 from tests.peer.test_amended_sources import RATE, format_mixture, write_tokens
 from tests.peer.test_approvals import approve_list, approve_rate, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
+from tests.support.decisions import load_amendment_approval
 from tests.support.guests import call_command
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, run_cli, write_run
@@ -78,10 +77,7 @@ def test_founder_approves_exactly_the_initial_amendments(tmp_path, change):
     if change:
         assert approval is None
         return
-    assert approval.digest == expected.digest and approval.sequence < expected.sequence
-    assert approval.is_outstanding(AmendmentHistory(0, (), {0: ()}))
-    revoked_history = AmendmentHistory(2, (), {0: (), 1: approval.amendments, 2: ()})
-    assert not approval.is_outstanding(revoked_history)
+    assert approval.digest == expected.digest and approval.is_default
     run_cli("init", run_path, *options, "--peer", "joiner")
     assert load_amendment_approval(tmp_path / "lab/joiner") is None
 
@@ -134,7 +130,7 @@ def test_amend_in_a_fork_keeps_the_tokens_of_a_source_committed_after_its_step(t
     directory = fork_peer(peer, 1).directory
     inherited = load_amendment_approval(directory)
     if change == "no-approval":
-        for path in directory.glob("*approvals.json"):
+        for path in directory.glob("requests*.json"):
             path.unlink()
     previous, run_path = load_amendment_approval(directory), directory / "run.toml"
     append_text(run_path, RATE)

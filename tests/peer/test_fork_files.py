@@ -7,9 +7,9 @@ from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.amendments import read_stream_locations
-from burstmesh.directory.approval_files import load_amendment_approval
 from tests.peer.test_approvals import approve_list, create_mesh
 from tests.peer.test_fork_agreement import fork_peer
+from tests.support.decisions import load_amendment_approval, wait_for_logs
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import append_text, generate_tokens, list_checksums, run_cli
 
@@ -92,3 +92,21 @@ def test_fork_keeps_the_program_of_a_relative_launch_command(tmp_path):
     launcher = load_peer_config(directory).launcher.resolve_paths(directory)
     program, argument = launcher.format_command("7", "")
     assert (program.replace("/./", "/"), argument) == (str(peer.directory / "launch.sh"), "7")
+
+
+def test_approval_of_a_stopped_lab_counts_for_the_first_step(tmp_path):
+    first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
+    with run_peers(peers, until_step=1):
+        pass
+    with run_peers([first, second], until_step=3):
+        pass
+    holder, stopped, lagging = (
+        fork_peer(first, 3),
+        fork_peer(second, 3),
+        fork_peer(late, 3, fetches=True),
+    )
+    with run_peers([holder, stopped, lagging], until_step=3):
+        wait_for_logs(holder.directory, stopped.directory, lagging.directory)
+    assert load_amendment_approval(lagging.directory) is None
+    with run_peers([holder, lagging], until_step=4):
+        pass

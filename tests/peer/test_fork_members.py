@@ -10,12 +10,12 @@ from burstmesh.config.members import Member, format_members, load_fork_id, load_
 from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.fork import fork_run
 from burstmesh.directory.members import read_membership
-from burstmesh.directory.pending_changes import read_pending_changes
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
 from burstmesh.mesh.consensus.membership import Membership
 from tests.peer.test_lone_repair import corrupt_record
 from tests.peer.test_stored_member_histories import STEP_12_CHECKSUMS
+from tests.support.decisions import list_pending_changes
 from tests.support.member_histories import extract_histories, reserve_address
 from tests.support.meshes import run_peers
 from tests.support.runs import list_checksums, run_cli, write_run
@@ -181,7 +181,7 @@ def test_stored_approval_of_such_a_change_is_void(histories, name):
         pass
     assert read_membership(peers[0].directory)[0] == 0
     assert "approved" not in run_cli("members", "list", peers[0].directory).stdout
-    assert not read_pending_changes(peers[0].directory).changes
+    assert not list_pending_changes(peers[0].directory)
 
 
 @pytest.mark.parametrize(

@@ -37,7 +37,7 @@ def serve_guests(directory):
     with contextlib.closing(network):
         network.set_members(load_members(directory / "members.toml"), 0)
         guests = server.GuestServer(directory, network)
-        guests.reload_invitations()
+        guests.set_invitations(load_invitations(directory).values())
         network.transport.listen(load_peer_config(directory).listen)
         yield guests
     assert not fatal_errors
@@ -74,7 +74,7 @@ async def test_download_ends_with_its_token(inviter, options):
             assert isinstance(await connection.receive_message(REPLY_PROTOCOL), Offer)
             assert guests.is_sending_files
             call_command("invite", inviter, "b", *options)
-            guests.reload_invitations()
+            guests.set_invitations(load_invitations(inviter).values())
             with pytest.raises(OSError):
                 while received_bytes < file_bytes:
                     received_bytes += len((await connection.receive_message(REPLY_PROTOCOL)).data)

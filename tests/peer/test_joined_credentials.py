@@ -5,12 +5,10 @@ import shutil
 import pytest
 
 from burstmesh.config.members import load_members
-from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.invitations import accepts_founders
-from burstmesh.net.revocation_file import REVOCATIONS_FILE_NAME
-from burstmesh.peer.revocation_copies import RevocationCopies
 from tests.peer.test_joining import invite_lab, join_lab
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
+from tests.support.decisions import wait_for_logs
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command
 from tests.support.meshes import wait_until
@@ -77,22 +75,15 @@ def test_new_member_with_an_earlier_key_refuses_its_revoked_credential(deploymen
     assert [dial_pool(peer, path) for path in (revoked, valid)] == ["revoked", "admitted"]
 
 
-@pytest.mark.parametrize("has_generation", [True, False], ids=["current", "earlier_release"])
 @pytest.mark.parametrize("has_revocation", [True, False], ids=["revocation", "no_revocation"])
-def test_wiped_member_that_joins_again_keeps_its_credentials(
-    deployment, tmp_path, has_generation, has_revocation
-):
+def test_wiped_member_that_joins_again_keeps_its_credentials(deployment, tmp_path, has_revocation):
     inviter, arguments = join_as_founder(deployment)
     directory = deployment.directory / "c"
-    if not has_generation:
-        (directory / REVOCATIONS_FILE_NAME).unlink(missing_ok=True)
     peer = start_recovered_peer(deployment)
     valid, leaked = (issue_credential(directory, tmp_path / name) for name in ("valid", "leaked"))
     if has_revocation:
         call_command("credential", directory, "--revoke", leaked)
-    if (path := directory / REVOCATIONS_FILE_NAME).exists():
-        copies, content = RevocationCopies(directory), path.read_bytes()
-        wait_until(lambda: copies.list_copies(load_ledger(inviter.directory))[-1] == content)
+    wait_for_logs(directory, inviter.directory)
     kill_peer(peer)
     wipe_directory(directory, tmp_path)
     join_lab(deployment, *arguments)
@@ -102,7 +93,6 @@ def test_wiped_member_that_joins_again_keeps_its_credentials(
     assert dial_pool(peer, leaked) == ("revoked" if has_revocation else "admitted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member holds its generation")
 def test_member_that_is_wiped_before_its_first_start_refuses_other_credentials(
     deployment, tmp_path
 ):

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.members import load_members
-from burstmesh.directory.approval_files import load_member_approval
 from burstmesh.directory.invitations import accepts_founders, load_invitations
 from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
@@ -19,6 +18,7 @@ from burstmesh.peer.joining.run_files import is_run_file
 from burstmesh.storage.reader import StoredRun
 from tests.support.connect_proxy import serve_proxy
 from tests.support.custom_models import requires_cgroups, write_custom_run
+from tests.support.decisions import load_member_approval
 from tests.support.deployment import get_relays, read_output, reserve_address
 from tests.support.meshes import wait_until
 from tests.support.running_peers import kill_peer, wait_for_progress
@@ -144,7 +144,7 @@ def test_used_expired_replaced_and_altered_tokens_are_refused(deployment, monkey
     check_refusal(deployment, token, "has been used with another key")
     output = join_lab(deployment, token, "c").stdout
     assert "members add PEER_DIR c" in output and "--approve DIGEST`" in output
-    assert load_member_approval(a.directory).is_withdrawn
+    assert load_member_approval(a.directory) is None
     assert not list((deployment.directory / "c").glob(".*"))
 
     run_cli("members", "add", a.directory, "c")

@@ -3,7 +3,7 @@
 import os
 
 from burstmesh.config.members import load_members
-from burstmesh.directory.amendments import read_amendment_history, read_committed_amendments
+from burstmesh.directory.amendments import read_committed_amendments, read_reported_amendments
 from burstmesh.storage.reader import find_lost_log_end, read_steps
 from tests.peer.test_fork_members import fork_peer
 from tests.support.member_histories import extract_histories
@@ -30,5 +30,5 @@ def test_commands_count_the_unlogged_vote_of_a_lone_fork(tmp_path):
         os.truncate(path, size)
     assert len(read_steps(peer.directory)) == 9
     assert read_committed_amendments(peer.directory) == expected
-    assert read_amendment_history(peer.directory)[:2] == expected
+    assert read_reported_amendments(peer.directory) == expected
     assert find_lost_log_end(peer.directory) is None

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.directory.amendments import read_amendment_history
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.amendments import read_reported_amendments
+from burstmesh.directory.decisions import open_log
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
@@ -23,6 +23,7 @@ from burstmesh.storage.votes import VoteFile
 from tests.peer.test_approvals import approve_rate, create_mesh
 from tests.peer.test_stored_member_histories import STEP_12_CHECKSUMS
 from tests.storage.test_store import flip_byte
+from tests.support.decisions import load_amendment_approval
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers
 from tests.support.runs import append_text, list_checksums, run_cli
@@ -92,7 +93,10 @@ def test_lost_gradient_is_recomputed_and_its_steps_stay_committed(directory, ori
     assert "must be at least 6" in run_cli("amend", directory, expected_status=2).stderr
 
     assert train_steps(directory, LAST_STEP + 1)[:-1] == list_checksums(original)
-    assert read_amendment_history(directory).changes == read_amendment_history(original).changes
+    changes = [
+        open_log(path).list_amendment_changes(LAST_STEP + 1) for path in (directory, original)
+    ]
+    assert changes[0] == changes[1]
     assert not list_defects(directory)
 
 
@@ -121,7 +125,7 @@ def test_damaged_last_record_stays_committed(directory, original, tmp_path, dama
         os.truncate(directory / "data/log", offset if damage == "missing" else end - 20)
 
     assert StoredRun(directory).restore_kept_state().head.step == LAST_STEP
-    assert (history := read_amendment_history(directory)) == read_amendment_history(original)
+    assert (history := read_reported_amendments(directory)) == read_reported_amendments(original)
     fork_run(directory, LAST_STEP, tmp_path / "fork")
     assert load_amendment_approval(tmp_path / "fork").amendments == history.amendments != ()
     is_unfinished_commit = source == "vote" and damage != "corrupt"
@@ -183,4 +187,4 @@ def test_steps_that_commit_123f9b9_discarded_stay_committed(tmp_path):
     with pytest.raises(InputError, match="steps 3 to 8 were committed"):
         StoredRun(peer.directory).restore_kept_state()
     assert "steps 3 to 8 were committed" in list_defects(peer.directory)[0]
-    assert read_amendment_history(peer.directory).step == 8
+    assert read_reported_amendments(peer.directory).step == 8

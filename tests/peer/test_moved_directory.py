@@ -1,4 +1,4 @@
-"""A peer reads its revocations and approvals by path, so it stops if its directory is moved."""
+"""A peer writes its decisions by path, so it stops if its directory is moved."""
 
 import pytest
 

@@ -10,17 +10,16 @@ import numpy as np
 import pytest
 
 from burstmesh.config.members import load_members
-from burstmesh.directory.approval_files import load_all_approvals, load_amendment_approval
 from burstmesh.directory.fork import fork_run
 from burstmesh.directory.unconfirmed_mark import has_unconfirmed_mark
 from burstmesh.storage.reader import read_steps
-from tests.peer import test_fork_agreement
 from tests.peer.test_amended_sources import RATE
 from tests.peer.test_approvals import approve_list, approve_rate, count_amendments, create_mesh
 from tests.peer.test_first_approvals import format_source
 from tests.peer.test_fork_members import create_member, fork_peer, write_members
+from tests.support.decisions import load_amendment_approval
 from tests.support.member_histories import extract_histories
-from tests.support.meshes import run_peers, wait_until
+from tests.support.meshes import run_peers
 from tests.support.runs import CLI_COMMAND, append_text, generate_tokens, run_cli, write_run
 
 
@@ -32,10 +31,6 @@ def initialize_founder(run_path, founders_path, member, directory, standard_inpu
     if result.returncode not in (0, 2):
         pytest.fail(f"`init` has exit status {result.returncode}")
     return load_amendment_approval(directory / member.name)
-
-
-def count_reachable_members(peer):
-    return (status := peer.get_status()) and sum(m.is_reachable for m in status.members)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no `# initial-amendments` comment")
@@ -96,21 +91,3 @@ def test_fork_approves_no_list_without_the_amendment_of_a_fetched_truncated_reco
     run_cli("fork", lagging.directory, "--step", 1, "--dir", tmp_path / "fork")
     approval = load_amendment_approval(tmp_path / "fork")
     assert approval is None or len(approval.amendments) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`--pending` counts every approver")
-def test_pending_names_an_unreachable_approver_of_the_first_step_of_a_fork(tmp_path):
-    first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
-    with run_peers(peers, until_step=1):
-        pass
-    with run_peers([first, second], until_step=3):
-        pass
-    holder, stopped = (test_fork_agreement.fork_peer(peer, 3) for peer in (first, second))
-    lagging = test_fork_agreement.fork_peer(late, 3, fetches=True)
-    with run_peers([holder, lagging], until_step=3, other_peers=[stopped]):
-        wait_until(lambda: len(load_all_approvals(holder.directory).amendments) == 2)
-        stopped.process.terminate()
-        stopped.wait_for_exit()
-        wait_until(lambda: count_reachable_members(holder) == 2)
-        output = run_cli("amend", holder.directory, "--pending").stdout
-    assert "approved by 2 of 3" not in output or "unreachable" in output

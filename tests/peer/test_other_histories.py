@@ -111,7 +111,10 @@ def test_upgrade_of_a_mesh_with_equal_keys_does_not_count(tmp_path):
         # A peer handles the note of a refusal before it logs the reason.
         wait_until(lambda: any("founders.toml differs" in peer.read_output() for peer in peers))
         for peer in peers:
-            assert list(peer.get_status().approvals.upgrades) == [peer.name]
+            assert (
+                f"1 of 2, needs 2: {peer.name}\n"
+                in run_cli("amend", peer.directory, "--pending").stdout
+            )
 
 
 def test_peers_with_equal_keys_and_another_founders_id_link_only_with_one_file(tmp_path):

@@ -8,12 +8,10 @@ import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
-from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.divergence_report import build_fork_amendments
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
-from burstmesh.monitoring.status import fetch_status
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.local_workers import inject_worker_faults, read_worker_events
@@ -73,8 +71,6 @@ def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
         for directory in (peer.directory, other.directory):
             append_text(directory / "run.toml", text)
             run_cli("amend", directory)
-        saved = load_all_approvals(peer.directory).sequences
-        wait_until(lambda: fetch_status(peer.directory).approvals.sequences.includes(saved))
         other.start()
         mesh.wait_for_step(step + 2)
     assert count_faults(read_worker_events(peer)).launches == 1

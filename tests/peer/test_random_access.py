@@ -12,19 +12,12 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.members import Member, load_members
-from burstmesh.directory.approval_files import (
-    load_all_approvals,
-    load_amendment_approval,
-    load_member_approval,
-)
-from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.members import describe_member, read_membership
 from burstmesh.errors import InputError
-from burstmesh.net.revocation_file import merge_revocations
 from burstmesh.peer.joining import founding
-from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.storage.reader import read_steps
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
+from tests.support.decisions import load_amendment_approval, load_member_approval, wait_for_logs
 from tests.support.deployment import reserve_address
 from tests.support.guests import call_command, copy_directory, create_guest, redeem_token
 from tests.support.meshes import wait_until
@@ -75,35 +68,22 @@ class Operators:
         return token
 
 
-def test_founders_have_no_withdrawn_key(deployment, tmp_path, monkeypatch):
+def test_founders_have_no_withdrawn_key(deployment, tmp_path):
     deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
     directory, counts = deployment.directory / "a", Counter()
     initial = copy_directory(directory, tmp_path / "initial")
-    monkeypatch.setattr("burstmesh.peer.token_markers.get_user_directory", lambda: boot_directory)
     for seed in range(40):
-        operators, backups, is_restored = Operators(seed), [initial], False
-        boot_directory, rng = tmp_path / f"boot-{seed}", operators.random
+        operators = Operators(seed)
+        rng = operators.random
         copy_directory(initial, directory)
         for index in range(40):
-            action = rng.choices(
-                ["invite", "withdraw", "join", "backup", "restore", "reboot", "resume", "found"],
-                [3, 2, 5, 3, 2, 0.5, 1, 2],
-            )[0]
+            action = rng.choices(["invite", "withdraw", "join", "found"], [3, 2, 5, 2])[0]
             if action in ("invite", "withdraw"):
                 name = rng.choice("bc")
                 if operators.invite_lab(directory, name, action == "withdraw"):
                     assert all(m.name != name for m in load_members(directory / "members.toml"))
             elif action == "join" and operators.tokens:
                 operators.join_lab(deployment.directory)
-            elif action == "backup":
-                backups.append(copy_directory(directory, tmp_path / f"backup-{index}"))
-            elif action == "restore" and accepts_founders(directory):
-                is_restored = bool(copy_directory(rng.choice(backups[-3:]), directory))
-            elif action == "reboot":
-                boot_directory = tmp_path / f"boot-{seed}-{index}"
-            elif action == "resume" and not is_restored:
-                with contextlib.suppress(InputError):
-                    call_command("invite", directory, "--resume")
             elif action == "found":
                 founding._save_founders(directory)
             valid_guests = [token.guest for token in operators.tokens if not token.is_withdrawn]
@@ -174,15 +154,10 @@ class RunningMesh:
             options = ["--revoke", *revoked_paths]
         call_command("credential", directory, *options)
         self.credentials |= dict.fromkeys(revoked_paths, "revoked")
-        wait_until(self.has_replicated_revocations)
+        wait_for_logs(*(peer.directory for peer in self.peers))
         for _ in range(2):
             path = issue_credential(directory, self.root / f"credential-{len(self.credentials)}")
             self.credentials[path] = "admitted"
-
-    def has_replicated_revocations(self):
-        copies = RevocationCopies(directory := self.peers[0].directory)
-        known = copies.list_copies(load_all_approvals(self.peers[1].directory))
-        return merge_revocations(directory, known) == known[-1]
 
     def save_backup(self):
         kill_peer(peer := self.peers[0])
@@ -238,12 +213,8 @@ class RunningMesh:
         } == self.credentials
 
     def check_members(self):
-        def has_equal_ledgers():
-            first, *others = (load_all_approvals(peer.directory) for peer in self.peers)
-            return others == [first, first]
-
         wait_for_progress(*self.peers)
-        wait_until(has_equal_ledgers)
+        wait_for_logs(*(peer.directory for peer in self.peers))
         wait_for_progress(*self.peers)
         step, members = read_membership(self.peers[2].directory)
         if len(members) > len(self.members):
@@ -255,7 +226,7 @@ class RunningMesh:
         self.members = members
         for peer in self.peers:
             approval = load_member_approval(peer.directory)
-            if approval and approval.is_outstanding(step):
+            if approval and approval.base == (step, 0):
                 assert approval.members[-1] in self.approved_guests[peer.directory.name]
 
 

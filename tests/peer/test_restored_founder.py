@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from burstmesh.cli import withdrawal
+from burstmesh.cli import decisions
 from burstmesh.cli.commands.amend import approve_amendments
 from burstmesh.config.members import format_members, load_members, load_membership_step
 from burstmesh.directory.fork import fork_run
@@ -31,7 +31,7 @@ def test_founder_that_lacks_the_change_of_members_confirms_no_withdrawal(peers, 
     founder, joiner, _ = peers
     approve_list(founder, "[[amendments]]\nfrom_step = 100\nsteps = 2000\n")
     shutil.copy(joiner.directory / "members.toml", founder.directory)
-    monkeypatch.setattr(withdrawal, "CONFIRMATION_TIMEOUT_S", 3.0)
+    monkeypatch.setattr(decisions, "WITHDRAWAL_TIMEOUT_S", 3.0)
     with run_peers([founder], until_step=BACKUP_STEP):
         wait_until(founder.get_status)
         with pytest.raises(InputError, match="1 of 1 members of an outdated list"):

@@ -1,41 +1,41 @@
 """Used and withdrawn tokens, after restores and reboots of their inviter."""
 
 import shutil
-from unittest.mock import Mock
 
-from burstmesh.directory.approval_files import load_member_approval
-from burstmesh.directory.invitations import Invitation, load_invitations
-from burstmesh.net.identity import create_guest_credential
-from burstmesh.peer.control.requests import SaveInvitation
-from burstmesh.peer.control.store import DecisionStore
-from burstmesh.peer.joining.server import GuestServer
-from burstmesh.peer.token_markers import is_suspended, remove_marker
+import pytest
+
+from burstmesh.directory.invitations import load_invitations
+from burstmesh.errors import InputError
 from tests.peer.test_joining import check_refusal, invite_lab, join_lab
+from tests.support.credentials import remove_boot_files
+from tests.support.decisions import load_member_approval, wait_for_logs
 from tests.support.deployment import reserve_address
-from tests.support.running_peers import kill_peer
+from tests.support.guests import copy_directory, create_guest, redeem_token
+from tests.support.running_peers import kill_peer, wait_for_status
 from tests.support.runs import run_cli
 
 
 def test_backup_revives_no_used_or_withdrawn_token(deployment, tmp_path):
-    deployment.run_init(f"--peer=a={reserve_address()}", "--invite")
+    deployment.run_init(f"--peer=a={reserve_address()}", "--peer=x")
     used, withdrawn, unused = (invite_lab(deployment, "a", name) for name in "bcd")
     backup = shutil.copytree(deployment.directory / "a", tmp_path / "backup")
-    inviter = deployment.start_peer("a", worker_count=0)
+    inviter, other = (deployment.start_peer(name, worker_count=0) for name in "ax")
     join_lab(deployment, used, "b")
     run_cli("invite", inviter.directory, "c", "--withdraw")
-    kill_peer(inviter)
-    shutil.rmtree(inviter.directory)
-    backup.rename(inviter.directory)
+    wait_for_logs(inviter.directory, other.directory)
+    for peer in (inviter, other):
+        kill_peer(peer)
+    remove_boot_files(copy_directory(backup, inviter.directory))
     inviter.start()
-    for token in (used, withdrawn):
-        check_refusal(deployment, token, "suspended")
-    assert "tokens of b, c are suspended" in run_cli("doctor", deployment.directory / "b").stdout
-
-    remove_marker(load_invitations(inviter.directory)["d"])  # A reboot removes it.
-    check_refusal(deployment, unused, "--resume")
-    run_cli("invite", inviter.directory, "d", "--resume")
+    wait_for_status(inviter, bool)
+    with pytest.raises(InputError, match="reaches 1 of 2 members"):
+        redeem_token(inviter.directory, withdrawn, create_guest("c"))
+    other.start()
+    wait_for_logs(inviter.directory, other.directory)
+    check_refusal(deployment, used, "used with another key")
+    check_refusal(deployment, withdrawn, "withdrawn or replaced")
+    assert "nothing to resume" in run_cli("invite", inviter.directory, "--resume").stdout
     join_lab(deployment, unused, "d")
-    check_refusal(deployment, used, "suspended")
 
 
 def test_approval_of_a_guest_ends_with_its_invitation(deployment):
@@ -45,24 +45,6 @@ def test_approval_of_a_guest_ends_with_its_invitation(deployment):
         join_lab(deployment, invite_lab(deployment, "a", "c"), directory_name)
     guest = load_invitations(inviter.directory)["c"].redemption.member
     approval = load_member_approval(inviter.directory)
-    assert guest in approval.members and not approval.is_withdrawn
-    assert "Withdrew the approval" in run_cli("invite", inviter.directory, "c", "--withdraw").stdout
-    assert load_member_approval(inviter.directory).is_withdrawn
-
-
-def test_running_peer_restores_only_the_markers_that_a_logout_deletes(
-    deployment, tmp_path, monkeypatch
-):
-    monkeypatch.setattr("burstmesh.peer.token_markers.get_user_directory", lambda: tmp_path / "shm")
-    deployment.run_init("--peer=a", "--invite")
-    store, invitations = DecisionStore(deployment.directory / "a"), []
-    for name in "bc":
-        certificate = create_guest_credential(32 * name.encode()).certificate
-        invitations.append(Invitation(guest_certificate=certificate, expiry_time=1e12))
-        SaveInvitation(name, invitations[-1]).apply_to(store)
-    remove_marker(invitations[1])
-    server = GuestServer(store.directory, Mock())
-    server.reload_invitations()
-    (tmp_path / "shm").rename(tmp_path / "deleted")
-    server.reload_invitations()
-    assert list(map(is_suspended, invitations)) == [False, True]
+    assert guest in approval.members
+    assert "Withdrew the approval" in run_cli("invite", inviter.directory, "c", "--withdraw").stderr
+    assert load_member_approval(inviter.directory) is None

@@ -1,4 +1,4 @@
-"""A mesh with pending approvals resumes with them, and with its checksums.
+"""A mesh with pending approvals resumes with its checksums, and its labs approve again.
 
 pending-approvals/ holds three members after step 2, as commit 123f9b9 wrote them. Never regenerate
 it. Its keys serve only this test. All ledgers have a's approvals of an amendment and of an upgrade,
@@ -12,18 +12,17 @@ from pathlib import Path
 import pytest
 
 from burstmesh.config.peer import load_peer_config
-from burstmesh.directory.approval_files import LEGACY_FILE_NAMES
 from burstmesh.directory.members import read_membership
 from burstmesh.local.mesh import LocalPeer
 from tests.peer.test_approvals import create_mesh
+from tests.support.decisions import wait_for_logs
 from tests.support.meshes import run_peers
 from tests.support.runs import list_checksums, run_cli
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("pending-approvals")
 
-# These three values are from commit 123f9b9.
+# These two values are from commit 123f9b9.
 AMENDMENT_DIGEST = "ecf13e76"
-REMOVAL_DIGEST = "cc592480"
 STEP_8_CHECKSUM = "63ef0a6d3989304b9a439856ada843883a73a64079f5b8119d01055dbd5eb2b3"
 
 
@@ -40,31 +39,18 @@ def peers(tmp_path):
     return [LocalPeer(directory / name, [], ["--workers", str(int(name == "a"))]) for name in "abc"]
 
 
-def list_legacy_files(peer):
-    return [path for path in peer.directory.iterdir() if path.name in LEGACY_FILE_NAMES]
-
-
-def test_corrupt_stored_withdrawal_prevents_the_start(peers):
-    (path,) = list_legacy_files(peers[1])
-    path.write_text("is_withdrawn = tru")
-    assert "may have withdrawn" in run_cli("peer", path.parent, expected_status=2).stderr
-    assert path.exists()
-
-
-def test_stored_mesh_resumes_with_its_approvals_and_checksums(peers):
+def test_stored_mesh_resumes_with_its_checksums_and_says_that_approvals_lapse(peers):
     first, second, _ = peers
     with run_peers(peers, until_step=4):
         pending = run_cli("amend", first.directory, "--pending").stdout
-    assert not [path for peer in peers for path in list_legacy_files(peer)]
-    assert f"{AMENDMENT_DIGEST}  approved by 1 of 3, needs 2: a\n" in pending
-    assert f"{REMOVAL_DIGEST}  approved by 1 of 3, needs 2: c\n" in pending
-    run_cli("amend", second.directory, "--approve", AMENDMENT_DIGEST)
+    assert "as of step 4: 0" in pending
+    for peer in peers:
+        assert not list(peer.directory.glob("*approval*"))
+        assert "pending approvals, unused tokens and staged upgrade lapse" in peer.read_output()
+    with run_peers([first, second], until_step=4):
+        assert AMENDMENT_DIGEST in run_cli("amend", first.directory).stdout
+        wait_for_logs(first.directory, second.directory)
+        run_cli("amend", second.directory, "--approve", AMENDMENT_DIGEST)
     with run_peers([first, second], until_step=8):
         assert list_checksums(second.directory)[-1] == STEP_8_CHECKSUM
     assert read_membership(first.directory)[0] == 0
-
-
-def test_stored_approval_that_amend_has_joined_is_withdrawn_by_amend(peers):
-    directory = peers[2].directory
-    assert REMOVAL_DIGEST in run_cli("amend", directory, "--withdraw").stdout
-    assert "needs 2: b\nMembers: remove c" in run_cli("amend", directory, "--pending").stdout

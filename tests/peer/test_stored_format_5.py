@@ -19,6 +19,7 @@ from pathlib import Path
 
 import pytest
 
+from burstmesh.directory.decisions import read_decisions
 from tests.support.credentials import dial_pool
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers
@@ -63,7 +64,10 @@ def test_stored_decisions_stay_in_effect(tmp_path):
         assert list(get_status(first).pool["excluded_hosts"]) == ["faulty-host"]
         pending = run_cli("amend", first.directory, "--pending").stdout
     assert outcomes == {"valid": "admitted", "revoked": "revoked", "earlier-generation": "revoked"}
-    assert "6de0543d  approved by 1 of 3, needs 2: a" in pending
+    assert "as of step 6: 0" in pending
+    assert "pending approvals, unused tokens and staged upgrade lapse" in first.read_output()
+    lab = read_decisions(peers[1].directory).state.get_lab("a")
+    assert lab.exclusions and lab.revocations and "d" not in lab.invitations
     members = run_cli("members", "list", first.directory).stdout
     assert [line.split()[0] for line in members.splitlines()] == ["a", "b", "c"]
     assert "from_step = 5" in run_cli("amend", first.directory, "--list").stdout

@@ -8,13 +8,15 @@ from pathlib import Path
 
 import pytest
 
-from burstmesh.directory.approval_files import load_ledger
 from burstmesh.directory.copied_files import check_empty_files, sync_copied_files
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES
 from burstmesh.errors import InputError
-from burstmesh.net.revocation_file import load_revocations
-from burstmesh.peer.revocation_copies import RevocationCopies
 from burstmesh.storage.files import WriteError
 from tests.support.credentials import dial_pool, issue_credential, remove_boot_files
+from tests.support.decisions import (
+    load_revocations,
+    wait_for_logs,
+)
 from tests.support.deployment import read_output, reserve_address
 from tests.support.guests import call_command, copy_directory
 from tests.support.meshes import wait_until
@@ -72,8 +74,7 @@ def test_restored_files_survive_a_power_loss_after_the_first_commit(
     if (crashed / "unsynced").read_text():
         pytest.skip("the kernel has written the copy by itself, so the power loss lost nothing")
     for path in list_files(backup):
-        if "approvals" not in path.name:  # The peer has changed these.
-            assert (crashed / "a" / path.name).read_bytes() == path.read_bytes(), path.name
+        assert (crashed / "a" / path.name).read_bytes() == path.read_bytes(), path.name
     wait_for_progress(deployment.start_peer("a"))
     deployment.check_reference()
 
@@ -116,17 +117,15 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
     deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in "abc"))
     directory = deployment.directory / "a"
     revoked, valid = issue_two_credentials(directory, tmp_path)
-    (directory / "hosts.json").write_text("{}")  # A healthy pool writes none.
     a, b, c = (deployment.start_peer(name, worker_count=int(name == "a")) for name in "abc")
     wait_for_progress(a, b, c)
-    ledger_key = RevocationCopies(directory).ledger_key
-    wait_until(lambda: all(ledger_key in load_ledger(peer.directory).hosts for peer in (b, c)))
+    wait_for_logs(directory, b.directory, c.directory)
     kill_peer(a)
     expected_revocations = load_revocations(directory)
     backup = copy_directory(directory, tmp_path / "backup")
     names = [path.name for path in backup.iterdir() if path.is_file() and path.stat().st_size]
     names.remove("peer.log")
-    assert {*REFUSED_NAMES, "revocations.json", "hosts.json", "creation-id"} <= set(names)
+    assert {*REFUSED_NAMES, *REQUEST_FILE_NAMES, "creation-id"} <= set(names)
 
     def restore_with_empty_files(*empty_names):
         for name in names:
@@ -144,15 +143,11 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
         result = run_cli(command, directory, expected_status=2)
         error = result.stdout + result.stderr
         assert all(f"{directory / name} is empty" in error for name in REFUSED_NAMES)
-    # No other member may have seen the lab's own last decision.
-    restore_with_empty_files("own-approvals.json", "approvals.json")
-    assert "delete it and repeat" in run_cli("peer", directory, expected_status=2).stderr
-    (directory / "own-approvals.json").unlink()
     restore_with_empty_files(*set(names) - set(REFUSED_NAMES))
     a.start()
     assert [dial_pool(a, path) for path in (revoked, valid)] == ["revoked", "admitted"]
     wait_for_progress(a)
-    wait_until((directory / "revocations.json").read_bytes)
+    wait_until((directory / REQUEST_FILE_NAMES[0]).read_bytes)
     assert load_revocations(directory) == expected_revocations
     deployment.check_reference()
 
@@ -161,35 +156,20 @@ def test_every_emptied_file_is_recovered_or_named_with_its_remedy(deployment, tm
 def test_empty_revocations_without_a_copy_admit_no_credential(deployment, tmp_path, member_names):
     deployment.run_init(*(f"--peer={name}={reserve_address()}" for name in member_names))
     revoked, valid = issue_two_credentials(directory := deployment.directory / "a", tmp_path)
-    (path := directory / "revocations.json").write_bytes(bytes(len(path.read_bytes())))
-    remove_boot_files(directory)
-    remedy = f"`burstmesh credential {directory} --revoke-all`"
-    for option in ("--output", "--revoke"):
-        assert remedy in run_cli("credential", directory, option, valid, expected_status=2).stderr
+    for path in (directory / name for name in REQUEST_FILE_NAMES):
+        path.write_bytes(bytes(len(path.read_bytes())))
     a, *_ = (deployment.start_peer(name) for name in member_names)
     if member_names == "a":
-        assert a.wait_for_exit() == 2
+        remedy = f"`burstmesh credential {directory} --revoke-all`"
+        assert a.wait_for_exit() == 2 and remedy in read_output(a)
+        for option in ("--output", "--revoke"):
+            result = run_cli("credential", directory, option, valid, expected_status=2)
+            assert remedy in result.stderr
     else:
         wait_for_progress(a)
-        assert dial_pool(a, revoked, reports_deferral=True) == "deferred"
-    assert f"{path} is empty" in read_output(a) and remedy in read_output(a)
+        assert dial_pool(a, revoked) == "revoked" and "empty or corrupt" in read_output(a)
     call_command("credential", directory, "--revoke-all", "--output", later := tmp_path / "later")
     if member_names == "a":
         a.start()
     wait_for_status(a, bool)
     assert [dial_pool(a, p) for p in (revoked, valid, later)] == [*2 * ["revoked"], "admitted"]
-
-
-def test_lone_member_takes_no_revocations_from_its_stale_ledger(deployment, tmp_path):
-    deployment.run_init(f"--peer=a={reserve_address()}")
-    revoked, valid = issue_two_credentials(directory := deployment.directory / "a", tmp_path)
-    peer = deployment.start_peer("a")
-    wait_until(lambda: RevocationCopies(directory).ledger_key in load_ledger(directory).hosts)
-    kill_peer(peer)
-    call_command("credential", directory, "--revoke", valid)
-    (path := directory / "revocations.json").write_bytes(b"")
-    remove_boot_files(directory)
-    for option in ("--output", "--revoke"):
-        with pytest.raises(InputError, match="--revoke-all"):
-            call_command("credential", directory, option, revoked)
-    assert not path.read_bytes()

@@ -1,25 +1,20 @@
-"""A peer executes its staged program only together with a majority that can execute theirs."""
+"""A peer executes its staged program only once a cold start's members have staged theirs."""
 
 import os
 import select
 import subprocess
 import sys
 import time
-from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.directory.approval_files import load_ledger
-from burstmesh.directory.upgrades import Upgrade, UpgradeFile, load_upgrades
+from burstmesh.directory.upgrades import load_upgrades, record_upgrade, revert_upgrades
 from burstmesh.errors import InputError
-from burstmesh.peer import token_markers
-from burstmesh.peer.control.client import submit_request
-from burstmesh.peer.control.requests import StageUpgrade, WithdrawUpgrade
-from burstmesh.peer.control.store import DecisionStore
-from burstmesh.peer.upgrade import ANNOUNCEMENT_S
+from burstmesh.mesh.decisions.commands import Upgrade
 from burstmesh.version import get_version
 from tests.peer.test_agreement import NEW_INSTALLATION, list_pending
 from tests.peer.test_approvals import copy_directory, create_mesh
+from tests.support.decisions import wait_for_logs
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
@@ -52,10 +47,10 @@ def wait_for_version(peers, version):
 @pytest.mark.parametrize("protocol_increment", [0, 1])
 def test_peer_that_was_down_follows_the_majority(tmp_path, protocol_increment):
     first, second, late = peers = create_mesh(tmp_path, [1, 0, 0]).peers
-    with run_peers(peers, until_step=1):
-        pass
     for peer in peers:
         stage_upgrade(peer, 2, NEW_INSTALLATION.replace("+= 1", f"+= {protocol_increment}"))
+    with run_peers(peers, until_step=1):
+        wait_for_logs(*(peer.directory for peer in peers))
     with run_peers([first, second], until_step=3):
         wait_for_version([first, second], "99.0")
         with run_peers([late], until_step=3):
@@ -63,7 +58,7 @@ def test_peer_that_was_down_follows_the_majority(tmp_path, protocol_increment):
     assert ("mesh_protocol_version differs" in late.read_output()) == bool(protocol_increment)
 
 
-def test_program_that_was_deleted_after_its_last_check_does_not_count(tmp_path):
+def test_lab_whose_program_was_deleted_follows_once_it_stages_another(tmp_path):
     first, second = peers = create_mesh(tmp_path, [1, 0]).peers
     script = f"#!/bin/sh\necho burstmesh 99.0; touch {tmp_path}/checked\n"
     program = stage_upgrade(second, 1, script)
@@ -71,9 +66,9 @@ def test_program_that_was_deleted_after_its_last_check_does_not_count(tmp_path):
         wait_until((tmp_path / "checked").exists)
         program.unlink()
         stage_upgrade(first, 1)
-        wait_until(lambda: f"cannot execute it: {second.name}\n" in list_pending(first))
-        assert list(map(get_running_version, peers)) == [get_version()] * 2
-        assert not load_upgrades(first.directory).applied
+        wait_for_version([first], "99.0")
+        wait_until(lambda: f"cannot run {program}" in second.read_output())
+        assert not load_upgrades(second.directory).applied
         stage_upgrade(second, 1)
         wait_for_version(peers, "99.0")
     assert f"cannot run {program}" in second.read_output()
@@ -122,59 +117,15 @@ def test_members_keep_a_withdrawal_from_a_restored_backup(tmp_path, is_running):
     with run_peers(peers, until_step=1):
         if is_running:
             run_cli("upgrade", first.directory, "--withdraw")
-        wait_until(lambda: load_ledger(second.directory).void_upgrades)
+        wait_for_logs(first.directory, second.directory)
     copy_directory(tmp_path / "backup", first.directory)
     stage_upgrade(second, 1)
     with run_peers(peers, until_step=2):
-        wait_until(lambda: "this lab has withdrawn it" in first.read_output())
+        wait_for_logs(first.directory, second.directory)
+        assert f"1 of 2, needs 2: {second.name}\n" in list_pending(first)
         assert list(map(get_running_version, peers)) == [get_version()] * 2
         stage_upgrade(first, 1)
         wait_for_version(peers, "99.0")
-
-
-def test_lone_members_backup_does_not_revive_a_withdrawn_upgrade(tmp_path):
-    (peer,) = create_mesh(tmp_path, [1]).peers
-    stage_upgrade(peer, 1)
-    copy_directory(peer.directory, tmp_path / "backup")
-    run_cli("upgrade", peer.directory, "--withdraw")
-    copy_directory(tmp_path / "backup", peer.directory)
-    with run_peers([peer], until_step=2):
-        assert "counts toward no majority" in peer.read_output()
-        assert "Upgrades" not in list_pending(peer)
-        stage_upgrade(peer, 1)
-        wait_for_version([peer], "99.0")
-
-
-@pytest.mark.skipif(os.getuid() != 0, reason="changes the owner of a directory")
-def test_upgrade_that_root_stages_and_withdraws_has_the_marker_of_the_peers_user(
-    tmp_path, monkeypatch
-):
-    def is_marked_for_user(upgrades):
-        with monkeypatch.context() as patch:
-            patch.setattr(os, "getuid", lambda: user_id)
-            return token_markers.is_latest_upgrade(peer.directory, upgrades)
-
-    (peer,), user_id = create_mesh(tmp_path, [1]).peers, 12345
-    os.chown(peer.directory, user_id, -1)
-    monkeypatch.setattr(token_markers, "get_user_directory", lambda uid: tmp_path / f"shm-{uid}")
-    submit_request(peer.directory, StageUpgrade(1, "99.0", "program"))
-    assert is_marked_for_user(backup := load_upgrades(peer.directory))
-    submit_request(peer.directory, WithdrawUpgrade(get_version(), is_reversion=False))
-    assert not is_marked_for_user(backup)
-
-
-def test_upgrade_keeps_its_marker_until_it_is_recorded_as_applied(tmp_path, monkeypatch):
-    (peer,) = create_mesh(tmp_path, [1]).peers
-    stage_upgrade(peer, 1)
-    upgrades, store = load_upgrades(peer.directory), DecisionStore(peer.directory)
-    with monkeypatch.context() as patch:
-        patch.setattr(store, "write_file", Mock(side_effect=InputError("the disk is full")))
-        with pytest.raises(InputError, match="the disk is full"):
-            store.record_applied_upgrade(upgrades.staged)
-    assert token_markers.is_latest_upgrade(peer.directory, upgrades)
-    store.record_applied_upgrade(upgrades.staged)
-    assert load_upgrades(peer.directory).applied == (upgrades.staged,)
-    assert not token_markers.is_latest_upgrade(peer.directory, upgrades)
 
 
 def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):
@@ -187,11 +138,12 @@ def test_going_back_voids_the_staged_upgrade_of_a_backup(tmp_path):
     for peer in peers:
         run_cli("upgrade", peer.directory, "--withdraw")
     with run_peers(peers, until_step=3):
-        wait_until(lambda: len(load_ledger(second.directory).void_upgrades) == len(peers))
+        wait_for_logs(first.directory, second.directory)
     copy_directory(tmp_path / "backup", first.directory)
     stage_upgrade(second, 1)
     with run_peers(peers, until_step=4):
-        wait_until(lambda: "this lab has withdrawn it" in first.read_output())
+        wait_for_logs(first.directory, second.directory)
+        assert f"1 of 2, needs 2: {second.name}\n" in list_pending(first)
         assert list(map(get_running_version, peers)) == [get_version()] * 2
 
 
@@ -206,36 +158,6 @@ def create_upgrade(old, new):
     return Upgrade(step=1, old_version=old, new_version=new, program=f"/{new}")
 
 
-def test_every_replaced_version_names_the_last_program():
-    def list_replaced(upgrades):
-        return "".join(filter(upgrades.is_replaced, "abc"))
-
-    upgrades = UpgradeFile().apply_upgrade(create_upgrade("a", "b"))
-    assert list_replaced(upgrades.withdraw_upgrades("b")) == "a"
-    upgrades = upgrades.apply_upgrade(create_upgrade("b", "c"))
-    for version in "ab":
-        with pytest.raises(InputError, match="use /c,"):
-            upgrades.check_version(version)
-    upgrades = upgrades.apply_upgrade(create_upgrade("c", "a"))
-    assert list_replaced(upgrades) == "bc"
-    upgrades = upgrades.withdraw_upgrades("b")
-    assert list_replaced(upgrades) == "a"
-    assert list_replaced(upgrades.withdraw_upgrades("a")) == ""
-
-
-def test_one_withdrawal_removes_an_upgrade_that_was_recorded_several_times():
-    upgrade, earlier = (
-        create_upgrade("b", "c"),
-        UpgradeFile().apply_upgrade(create_upgrade("a", "b")),
-    )
-    upgrades = earlier.apply_upgrade(upgrade).apply_upgrade(upgrade).apply_upgrade(upgrade)
-    assert upgrades.withdraw_upgrades("b") == earlier
-
-
-def test_upgrade_that_another_version_has_staged_is_void():
-    assert UpgradeFile(staged=create_upgrade("a", "b")).get_staged("c") is None
-
-
 def test_upgraded_member_that_has_withdrawn_does_not_count_before_its_restart(tmp_path):
     first, second = peers = create_mesh(tmp_path, [1, 0]).peers
     script = NEW_INSTALLATION.replace("+= 1", "+= 0")
@@ -248,7 +170,7 @@ def test_upgraded_member_that_has_withdrawn_does_not_count_before_its_restart(tm
             run_cli("upgrade", peer.directory, "--withdraw")
         stage_upgrade(first, 1, script)
         with run_peers([first], until_step=2):
-            time.sleep(8 * ANNOUNCEMENT_S)
+            time.sleep(8)
             assert list(map(get_running_version, peers)) == [get_version(), "99.0"]
     assert not load_upgrades(first.directory).applied
 
@@ -270,3 +192,21 @@ def test_hung_version_check_ends_with_its_peer(tmp_path):
         command = [sys.executable, "-c", EXIT_DURING_VERSION_CHECK, program, started_path]
         subprocess.run(command, check=True)
         assert select.select([output], [], [], 30)[0]
+
+
+def test_every_replaced_version_names_the_last_program(tmp_path):
+    def list_replaced():
+        return "".join(filter(load_upgrades(tmp_path).is_replaced, "abc"))
+
+    # A write that is repeated after a failed sync lists an upgrade several times.
+    for old, new in ("ab", "bc", "bc"):
+        record_upgrade(tmp_path, create_upgrade(old, new))
+    for version in "ab":
+        with pytest.raises(InputError, match="use /c,"):
+            load_upgrades(tmp_path).check_version(version)
+    record_upgrade(tmp_path, create_upgrade("c", "a"))
+    assert list_replaced() == "bc"
+    revert_upgrades(tmp_path, "b")
+    assert list_replaced() == "a"
+    revert_upgrades(tmp_path, "a")
+    assert list_replaced() == ""

@@ -1,22 +1,21 @@
 """The fault records across restarts of the peer. Each new pool stands for one."""
 
-import errno
 import shutil
 from functools import partial
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
-from burstmesh.directory.fault_record_file import (
-    FAULT_RECORDS_FILE_NAME,
-    open_fault_records,
-    readmit_host,
-)
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES
+from burstmesh.directory.queued_writes import convert_write_errors
 from burstmesh.errors import InputError
 from burstmesh.mesh.replication.disk_queue import DiskQueue
-from burstmesh.pool.fault_records import FaultRecords
+from burstmesh.net.identity import create_member_credential, save_member_credential
+from burstmesh.peer.control.client import submit_request
+from burstmesh.peer.control.requests import Readmit
+from burstmesh.pool.fault_records import FaultRecordStorage
 from burstmesh.transfer.messages import Host
+from tests.support.decisions import load_fault_records, save_fault_records
 from tests.support.faulty_hosts import PilotPool, flip_low_bit
 from tests.support.pool_simulation import SHARD_S
 
@@ -24,8 +23,24 @@ FAULTY_HOST = Host("faulty", "boot-1")
 HEALTHY_HOSTS = [Host("first", "boot-2"), Host("second", "boot-3")]
 
 
+@pytest.fixture(autouse=True)
+def save_credential(tmp_path):
+    save_member_credential(create_member_credential("a"), tmp_path)
+
+
+def readmit_host(directory, host_name):
+    submit_request(directory, Readmit(request_id=1, host_name=host_name))
+
+
 def start_pool(directory, hosts, audit_fraction=0.0, shard_count=3):
-    storage = open_fault_records(directory, lambda *job: disk.submit(*job))
+    def write_records(records):
+        with convert_write_errors(directory):
+            save_fault_records(directory, records)
+
+    storage = FaultRecordStorage(
+        load_fault_records(directory),
+        lambda records, on_saved: disk.submit(partial(write_records, records), on_saved),
+    )
     simulated = PilotPool(
         shard_count, [], audit_fraction=audit_fraction, fault_record_storage=storage
     )
@@ -85,17 +100,12 @@ def test_an_excluded_host_is_refused_if_its_host_name_becomes_its_given_name(tmp
     assert [worker.host.name for worker in simulated.pool.manager.ready] == ["container"]
 
 
-@pytest.mark.parametrize("is_running", [False, True])
-def test_a_readmitted_host_computes_again(tmp_path, is_running):
+def test_a_readmitted_host_computes_again(tmp_path):
     exclude_faulty_host(tmp_path)
-    simulated = start_pool(tmp_path, [])
-    readmit = simulated.pool.readmit_host if is_running else partial(readmit_host, tmp_path)
-    with pytest.raises(
-        InputError, match=r"'other' is neither excluded nor quarantined.*lists faul"
-    ):
+    readmit = partial(readmit_host, tmp_path)
+    with pytest.raises(InputError, match=r"'other' is neither excluded nor quarantined.*list faul"):
         readmit("other")
     readmit("faulty")
-    simulated.advance_time(1)
     simulated = start_pool(tmp_path, [FAULTY_HOST])
     simulated.corruptions.clear()
     simulated.run_step()
@@ -117,7 +127,7 @@ def test_a_quarantine_outlasts_a_restart(tmp_path):
 @pytest.mark.parametrize("release", ["123f9b9", "4aa466f6", "c352daf4"])
 def test_the_exclusions_and_suspects_of_a_release_apply(tmp_path, release):
     path = Path(__file__).with_name(f"hosts-{release}.json")
-    shutil.copy(path, tmp_path / FAULT_RECORDS_FILE_NAME)
+    shutil.copy(path, tmp_path / "hosts.json")
     hosts = [
         Host("excluded", "boot-d", True),
         Host("suspect-1", "boot-b"),
@@ -128,7 +138,7 @@ def test_the_exclusions_and_suspects_of_a_release_apply(tmp_path, release):
     assert set(simulated.pool.get_status().suspect_hosts) == {"suspect-1", "suspect-2"}
     simulated.run_step()
     simulated.advance_time(SHARD_S)
-    records = open_fault_records(tmp_path, None).initial
+    records = load_fault_records(tmp_path)
     assert [record.host.name for record in records.exclusions] == ["excluded"]
     assert simulated.counters["audit_match"] and not (records.quarantines or records.is_incomplete)
     readmit_host(tmp_path, "excluded")
@@ -137,40 +147,33 @@ def test_the_exclusions_and_suspects_of_a_release_apply(tmp_path, release):
 
 def test_a_failed_write_is_repeated_and_no_sum_is_delivered_before_it(tmp_path):
     simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS], 1)
-    (tmp_path / FAULT_RECORDS_FILE_NAME).mkdir()  # No file can replace a directory.
+    (tmp_path / REQUEST_FILE_NAMES[1]).mkdir()  # No file can replace a directory.
     simulated.start_step()
     simulated.advance_time(20 * SHARD_S)
     assert simulated.get_excluded_hosts() == ["faulty"] and not simulated.sums
     assert "not saved yet" in simulated.pool.get_status().waiting_for
-    (tmp_path / FAULT_RECORDS_FILE_NAME).rmdir()
+    (tmp_path / REQUEST_FILE_NAMES[1]).rmdir()
     simulated.finish_step()
-    assert [e.host for e in open_fault_records(tmp_path, None).initial.exclusions] == [FAULTY_HOST]
+    assert [e.host for e in load_fault_records(tmp_path).exclusions] == [FAULTY_HOST]
 
 
 @pytest.mark.parametrize("content", [b"", b'{"exclusions": 1}', b'{"exclusion": []}', b"\xff"])
 def test_after_damage_to_the_file_no_host_delivers_a_sum_before_its_match(tmp_path, content):
-    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(content)
+    (tmp_path / "hosts.json").write_bytes(content)
     simulated = start_pool(tmp_path, [FAULTY_HOST, *HEALTHY_HOSTS])
     assert len(simulated.pool.get_status().suspect_hosts) == 3
     simulated.handle_pool_quarantine = lambda *_: None  # No retraction hides a wrong sum.
     simulated.run_step()
     assert simulated.counters["audit_mismatch"]
-    assert FaultRecords.decode_json((tmp_path / FAULT_RECORDS_FILE_NAME).read_bytes()).is_incomplete
+    assert load_fault_records(tmp_path).is_incomplete
 
 
 @pytest.mark.parametrize("is_readmitted", [False, True])
 def test_after_damage_a_healthy_host_needs_one_audit_or_a_readmission(tmp_path, is_readmitted):
-    (tmp_path / FAULT_RECORDS_FILE_NAME).write_bytes(b"")
+    (tmp_path / "hosts.json").write_bytes(b"")
     if is_readmitted:
         readmit_host(tmp_path, None)
     simulated = start_pool(tmp_path, HEALTHY_HOSTS[:1], shard_count=1)
     for _ in range(3):
         simulated.run_step()
     assert simulated.counters["audit"] == (not is_readmitted)
-
-
-def test_a_transient_read_error_loses_no_exclusion(tmp_path, monkeypatch):
-    exclude_faulty_host(tmp_path)
-    content = (tmp_path / FAULT_RECORDS_FILE_NAME).read_bytes()
-    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=[OSError(errno.EIO, "EIO"), content]))
-    assert [e.host for e in open_fault_records(tmp_path, None).initial.exclusions] == [FAULTY_HOST]

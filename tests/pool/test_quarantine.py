@@ -60,7 +60,9 @@ def test_a_quarantined_host_is_not_excluded_by_the_host_of_its_first_mismatch():
     workers = [find_worker(simulated, machine) for machine in simulated.machines]
     simulated.pool.hosts.quarantine_hosts(workers, "had a mismatch")
     simulated.corruptions[faulty] = flip_low_bit
-    simulated.pool.readmit_host(faulty.name)
+    simulated.pool.set_fault_records(
+        simulated.pool.manager.ledger.records.readmit_host(faulty.name)
+    )
     for _ in range(3):
         simulated.run_unchecked_step()
     assert simulated.get_quarantined_hosts() == [healthy.name]
@@ -76,7 +78,9 @@ def test_a_lab_without_a_trusted_host_only_votes_until_a_readmission(caplog):
     assert not (simulated.sums or simulated.pool.get_capacity().worker_count)
     assert "quarantined hosts: machine" in simulated.pool.get_status().waiting_for
     assert "this lab only votes" in caplog.text
-    simulated.pool.readmit_host(healthy.name)
+    simulated.pool.set_fault_records(
+        simulated.pool.manager.ledger.records.readmit_host(healthy.name)
+    )
     simulated.finish_step()
     assert simulated.get_quarantined_hosts() == [faulty.name]
 

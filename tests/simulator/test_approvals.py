@@ -5,10 +5,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval, get_approver_id
-from burstmesh.config.run import Amendment
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
+from burstmesh.config.run import Amendment, EvaluationChange
+from burstmesh.mesh.consensus import control
+from burstmesh.mesh.decisions import state as state_module
+from burstmesh.mesh.decisions.commands import ApproveAmendments, ApproveMembers, Withdraw
+from burstmesh.mesh.decisions.state import DecisionState
+from burstmesh.mesh.decisions.tracker import DecisionTracker
+from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runner import run_scenario
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.scenario import create_scenario
@@ -31,12 +34,12 @@ def test_approvals_count_once_and_withdrawals_last(peer_count):
     assert not missing_faults
 
 
-def ignore_the_base_step(monkeypatch):
-    original = AmendmentApproval.is_outstanding
+def ignore_the_base(monkeypatch):
+    original = DecisionState.is_outstanding
     monkeypatch.setattr(
-        AmendmentApproval,
+        DecisionState,
         "is_outstanding",
-        lambda approval, history: original(replace(approval, base_step=history.step), history),
+        lambda state, approval: original(state, replace(approval, base=state.position)),
     )
 
 
@@ -56,22 +59,22 @@ def approve_revoked_amendment_again():
 
 def test_checker_finds_an_approval_that_counts_twice(monkeypatch):
     assert approve_revoked_amendment_again() == ()
-    ignore_the_base_step(monkeypatch)
+    ignore_the_base(monkeypatch)
     with pytest.raises(ViolationError, match="P4"):
         approve_revoked_amendment_again()
 
 
 def count_withdrawn_approvals(monkeypatch):
-    original = ApprovalLedger.list_counted
+    original = state_module._set_approval
 
-    def list_counted(ledger, approvals):
-        return [replace(a, is_withdrawn=False) for a in original(ledger, approvals)]
+    def set_approval(state, approval):
+        return state if isinstance(approval, Withdraw) else original(state, approval)
 
-    monkeypatch.setattr(ApprovalLedger, "list_counted", list_counted)
+    monkeypatch.setattr(state_module, "_set_approval", set_approval)
 
 
 def start_forks_without_a_majority(monkeypatch):
-    monkeypatch.setattr(AmendmentSelector, "is_fork_undecided", False)
+    monkeypatch.setattr(DecisionTracker, "is_fork_undecided", False)
 
 
 @pytest.mark.parametrize(
@@ -87,32 +90,101 @@ def test_simulator_finds_the_bug(monkeypatch, plant_bug, fault_names):
     assert any((run_scenario(scenario).failure or "").startswith("P4") for scenario in scenarios)
 
 
-def test_recovered_peer_does_not_count_a_restored_member_in_its_ledgers_majority():
-    """The leader misses a withdrawal, whose only other holder stops, and which a restore undoes."""
+AMENDMENTS = (Amendment(from_step=900, skip_batches=1),)
+
+
+def withdraw_approval(peer, subject="amendments"):
+    approval = peer.node.decisions.own.find_approval(subject)
+    return peer.submit_decision(
+        Withdraw(subject=subject, base=approval.base, digest=approval.digest)
+    )
+
+
+def test_withdrawal_outlasts_the_restore_of_its_lab_and_the_absence_of_its_other_holder():
     simulation = start_simulation(3, steps=1000)
     world, peers = simulation.world, list(simulation.peers.values())
     (leader,) = [peer for peer in peers if peer.node.consensus.is_leader]
     restored, holder = [peer for peer in peers if peer is not leader]
-    amendments = (Amendment(from_step=900, skip_batches=1),)
-    simulation.operators.approve_list([restored], amendments)
+    simulation.operators.approve_list([restored], AMENDMENTS)
     world.run_until(lambda: False, 3)
-    backup = restored.approvals
+    backup = restored.request_file, restored.disk.copy_contents()
     simulation.network.cuts["test"] = {
         link for p in (restored, holder) for link in [(leader.name, p.name), (p.name, leader.name)]
     }
-    approval = backup.amendments[get_approver_id(restored.member)]
-    simulation.operators._save_approval(restored, replace(approval, is_withdrawn=True))
-    assert world.run_until(lambda: holder.approvals == restored.approvals, 10)
+    key = restored.name, withdraw_approval(restored)
+    assert world.run_until(lambda: key in holder.node.decisions.state.results, 30)
     holder.stop()
     restored.stop(loses_power=True)
-    restored.approvals = backup
+    simulation.checker.record_disk_damage(restored)
+    restored.request_file = backup[0]
+    restored.disk.replace_contents(backup[1])
     del simulation.network.cuts["test"]
-    simulation.operators.approve_list([leader], amendments)
+    simulation.operators.approve_list([leader], AMENDMENTS)
     restored.start()
     world.run_until(lambda: False, 10)
-    assert leader.node.ledger.is_synchronized and not restored.node.is_ready
-    was_current = leader.node.ledger.is_current
+    assert not restored.node.is_ready
     holder.start()
     simulation.require_step("at the end", len(simulation.checker.records) + 3, lambda: peers)
     assert not simulation.checker.run.amendments
-    assert not was_current
+
+
+@pytest.mark.parametrize("subject", ["amendments", "members"])
+@pytest.mark.parametrize("is_leader_back", [False, True])
+def test_withdrawal_reports_whether_a_stopped_leaders_vote_has_committed(
+    monkeypatch, subject, is_leader_back
+):
+    """The leader stops with the only vote for the slot that would commit the change."""
+    simulation = start_simulation(3, steps=1000)
+    world, checker, peers = simulation.world, simulation.checker, list(simulation.peers.values())
+    (leader,) = [peer for peer in peers if peer.node.consensus.is_leader]
+    approver, other = [peer for peer in peers if peer is not leader]
+    members = tuple(replace(m, address=m.address or f"{m.name}:0") for m in checker.members)[::-1]
+    approval = ApproveMembers(base=(0, 0), members=members)
+    if subject == "amendments":
+        approval = ApproveAmendments.from_list((0, 0), AMENDMENTS)
+    key = approver.name, approver.submit_decision(approval)
+    assert world.run_until(lambda: key in leader.node.decisions.state.results, 30)
+    send = SimulatedLink.send
+
+    def send_until_proposal(link, *arguments, **options):
+        value = (proposal := leader.node.consensus.proposal) and proposal.record
+        if getattr(value, "members" if subject == "members" else "command", None):
+            simulation.network.cuts["test"] = {(leader.name, p.name) for p in (approver, other)}
+        send(link, *arguments, **options)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(SimulatedLink, "send", send_until_proposal)
+        leader.submit_decision(approval)
+        assert world.run_until(lambda: "test" in simulation.network.cuts, 30)
+    world.run_until(lambda: False, 0.3)
+    leader.stop()
+    del simulation.network.cuts["test"]
+    key = approver.name, withdraw_approval(approver, subject)
+    if is_leader_back:
+        other.stop()
+        leader.start()
+    assert world.run_until(lambda: key in approver.node.decisions.state.results, 60)
+    for peer in peers:
+        peer.start()
+    simulation.require_step("at the end", len(checker.records) + 3, lambda: peers)
+    is_committed = bool(checker.run.amendments or checker.membership_step)
+    result = approver.node.decisions.state.results[key]
+    assert is_committed == ("too late" in result) == is_leader_back
+
+
+def test_largest_lists_of_all_labs_keep_every_record_within_a_message(monkeypatch):
+    monkeypatch.setattr(control, "MAX_LIST_ENTRY_BYTES", 25_000)
+    simulation, peers = start_simulation(5, steps=2), []
+    simulation.finish_run()
+    for index, peer in enumerate(peers := list(simulation.peers.values())):
+        evaluation = EvaluationChange(files=("f" * 10_000,), sequences=1 + index % 3)
+        amendments = (Amendment(from_step=3, steps=4, evaluation=evaluation),)
+        simulation.operators.approve_list([peer], amendments)
+        simulation.world.run_until(lambda: False, 10)
+    assert sum(len(entry.command) for entry in simulation.checker.control_entries) < 25_000
+    results = [result for result in peers[0].node.decisions.state.results.values() if result]
+    assert len(results) == 1 and "no room" in results[0]
+    assert [len(names) for _, names in peers[0].node.decisions.state.list_pending_changes()] == [
+        2,
+        2,
+    ]

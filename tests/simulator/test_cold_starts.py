@@ -161,7 +161,9 @@ def test_finished_mesh_logs_entries_and_keeps_them(peer_count):
     wait_for_step(simulation, 3, peers)
     reboot_peers(peers)
     wait_for_fences(simulation, peers)
-    assert simulation.world.run_until(lambda: all(p.node.completion.is_confirmed for p in peers), 9)
+    assert simulation.world.run_until(
+        lambda: all(p.node.decisions.is_run_finished for p in peers), 9
+    )
     for request_id in range(40):
         peers[-1].node.control.submit_command(request_id, Fence())
     keys = {(peers[-1].name, request_id) for request_id in range(40)}

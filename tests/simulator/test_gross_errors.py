@@ -98,7 +98,9 @@ def test_a_gross_error_of_every_host_of_a_lab_does_not_commit(member_count):
         worker.compute.corrupt_values = None
     lab.wait_until(lambda: lab.world.counters["repetition_mismatch"])
     for host_name in lab.peer.pool.get_status().quarantined_hosts:
-        lab.peer.pool.readmit_host(host_name)
+        lab.peer.pool.set_fault_records(
+            lab.peer.pool.manager.ledger.records.readmit_host(host_name)
+        )
     lab.simulation.require_step("after the fault", lab.step + 1, lambda: [lab.peer])
 
 

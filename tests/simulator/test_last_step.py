@@ -3,7 +3,6 @@
 from burstmesh.config.run import Amendment, BatchConfig
 from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.stall import describe_wait
-from burstmesh.monitoring.monitor import _get_approval_status
 from tests.support.mesh_simulation import start_simulation
 
 LAST_STEP = 4
@@ -38,8 +37,6 @@ def test_majority_finds_the_step_of_an_extension_that_only_a_dead_peer_has_logge
     first.start()
     third.start()
     assert world.run_until(lambda: third.node and third.node.neighbors.reachable, 60)
-    # A withdrawal in the third lab waits for this step before it reports success.
-    assert _get_approval_status(third.node).known_step == LAST_STEP + 1
     assert world.run_until(lambda: third.committed_step == LAST_STEP + 3, 60)
 
 
@@ -54,7 +51,7 @@ def test_restarted_peer_needs_a_majority_to_call_the_run_finished():
     third.start()
     assert not world.run_until(lambda: is_finished(third), 10)
     assert third.node.is_ready
-    assert not third.node.completion.is_confirmed
+    assert not third.node.decisions.is_run_finished
     first.start()
     assert world.run_until(lambda: is_finished(third), 10)
 
@@ -113,7 +110,7 @@ def test_follower_that_missed_an_election_drops_the_dead_leaders_amendments():
     for peer in others:
         consensus = peer.node.consensus
         consensus._can_accept = lambda proposal, can_accept=consensus._can_accept: (
-            not proposal.record.amendments and can_accept(proposal)
+            not getattr(proposal.record, "amendments", ()) and can_accept(proposal)
         )
     first_step = len(simulation.checker.records) + 1  # Its record may be proposed already.
     assert world.run_until(lambda: follower.committed_step == first_step, 60)
@@ -137,14 +134,11 @@ def test_follower_that_missed_an_election_drops_the_dead_leaders_amendments():
     assert world.run_until(lambda: follower.committed_step > step, 60)
 
 
-def test_approved_extension_is_no_end_while_an_approver_restarts():
+def test_approved_extension_is_trained_while_an_approver_is_down():
     simulation, (first, second, third) = finish_mesh()
     world = simulation.world
     simulation.operators.approve_list([first, second], EXTENSION)
-    assert world.run_until(lambda: len(third.node.ledger.sequences.amendments) == 2, 60)
+    assert world.run_until(lambda: third.node.decisions.state.amendments == EXTENSION, 60)
     first.stop()
-    assert not world.run_until(lambda: is_finished(second) or is_finished(third), 20)
-    assert len(simulation.checker.records) == LAST_STEP
-
-    first.start()
+    assert not is_finished(third)
     assert world.run_until(lambda: third.committed_step == LAST_STEP + 3, 60)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from burstmesh.config.approvals import MemberApproval
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.storage.files import WriteError
 from tests.support.mesh_simulation import start_simulation
 
@@ -39,7 +39,7 @@ def test_proposed_removal_is_not_chosen_without_the_remaining_members():
     assert simulation.checker.membership_step
 
 
-@pytest.mark.parametrize("file_name", ["members.toml", "approvals.json"])
+@pytest.mark.parametrize("file_name", ["members.toml", "requests.json"])
 @pytest.mark.usefixtures("allow_lone_changes")
 def test_failed_write_is_repeated_before_any_vote(file_name):
     simulation, (founder,) = start_simulation(1)
@@ -56,8 +56,6 @@ def test_failed_write_is_repeated_before_any_vote(file_name):
     assert world.run_until(lambda: len(failed_steps) >= 10, 60)
     assert len(set(failed_steps)) == 1
     assert not founder.node.is_ready
-    is_saved = founder.node.ledger.saved_sequences == founder.node.ledger.sequences
-    assert is_saved == (file_name != "approvals.json")
 
     founder.get_write_error = lambda name: None
     simulation.finish_run()
@@ -119,7 +117,7 @@ def test_old_copy_learns_that_it_is_superseded_from_a_removed_member():
     simulation.require_step("after the move", 4, lambda: [moved, witness, removed])
     members = tuple(member for member in checker.members if member.name != removed.name)
     for peer in (moved, witness, removed):
-        peer.approve_change(MemberApproval(membership_step=0, members=members))
+        peer.submit_decision(ApproveMembers(base=(0, 0), members=members))
     assert world.run_until(lambda: removed.node.membership.step, 60)
     simulation.require_step("after the removal", len(checker.records) + 3, lambda: [moved, witness])
 

@@ -1,12 +1,8 @@
 """Open bugs of a mesh, in simulated time. docs/known-issues.md has a row for each."""
 
 import pytest
-from msgspec.structs import replace
 
-from burstmesh.config.approvals import get_approver_id
-from burstmesh.config.run import Amendment
 from burstmesh.storage.lone_member import LostStepError
-from burstmesh.testbed.simulator.network import SimulatedLink
 from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
@@ -43,40 +39,6 @@ def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(membe
     simulation.require_step(
         "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
     )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next leader inherits that vote")
-def test_withdrawn_amendment_with_only_a_stopped_leaders_vote_does_not_commit(monkeypatch):
-    simulation, peers = start_simulation(3, step_count=1000)
-    world, checker = simulation.world, simulation.checker
-    (leader,) = [peer for peer in peers if peer.node.consensus.is_leader]
-    approver, other = [peer for peer in peers if peer is not leader]
-    amendments = (Amendment(from_step=900, skip_batches=1),)
-    simulation.operators.approve_list([leader, approver], amendments)
-    links = {(leader.name, peer.name) for peer in (approver, other)}
-    send = SimulatedLink.send
-
-    def send_until_proposal(link, *arguments, **options):
-        proposal = leader.node and leader.node.consensus.proposal
-        if proposal and proposal.record.amendments:
-            simulation.network.cuts["test"] = links
-        send(link, *arguments, **options)
-
-    with monkeypatch.context() as patches:
-        patches.setattr(SimulatedLink, "send", send_until_proposal)
-        world.run_until(lambda: "test" in simulation.network.cuts, 30)
-    world.run_until(lambda: False, 0.3)
-    leader.stop()
-    approval = approver.approvals.amendments[get_approver_id(approver.member)]
-    simulation.operators._save_approval(approver, replace(approval, is_withdrawn=True))
-    world.run_until(lambda: False, 0.3)
-    if checker.run.amendments:
-        pytest.fail("the amendment has committed before its withdrawal")
-    other.stop()
-    del simulation.network.cuts["test"]
-    leader.start()
-    simulation.require_step("at the end", len(checker.records) + 2, lambda: [leader, approver])
-    assert not checker.run.amendments
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it refuses 4 of the 9 members")

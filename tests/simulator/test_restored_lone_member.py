@@ -2,9 +2,9 @@
 
 import pytest
 
-from burstmesh.config.approvals import MemberApproval
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import VoteState
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage import identity
 from burstmesh.testbed.simulator.runner import run_scenario
@@ -17,26 +17,22 @@ pytestmark = pytest.mark.usefixtures("allow_lone_changes")
 
 def commit_members(simulation, members):
     checker, peers = simulation.checker, [simulation.peers[member.name] for member in members]
-    approval = MemberApproval(
-        sequence=simulation.operators.get_next_sequence(),
-        membership_step=checker.membership_step,
-        members=members,
-    )
+    approval = ApproveMembers(base=(checker.membership_step, 0), members=members)
     for peer in simulation.peers.values():
-        peer.approve_change(approval)
+        peer.submit_decision(approval)
     assert simulation.world.run_until(lambda: checker.members == members, 60)
     simulation.require_step("after the change", len(checker.records) + 2, lambda: peers)
 
 
 def create_backup(peer):
-    return peer.disk.copy_contents(), peer.pinned_members, peer.approvals
+    return peer.disk.copy_contents(), peer.pinned_members, peer.request_file
 
 
 def restore_backup(simulation, peer, backup):
     """`backup` is from before the first change of members. The machine reboots."""
     peer.stop(loses_power=True)
     simulation.checker.record_disk_damage(peer)
-    contents, peer.pinned_members, peer.approvals = backup
+    contents, peer.pinned_members, peer.request_file = backup
     peer.disk.replace_contents(contents)
     peer.pinned_members_step, peer._pinned_record_hash = 0, b""
     peer.start()

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.config.approvals import AmendmentApproval, MemberApproval
 from burstmesh.config.run import Amendment
+from burstmesh.mesh.decisions.commands import ApproveAmendments, ApproveMembers
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.lone_member import LostStepError
@@ -84,8 +84,8 @@ def check_irreplaceable_record(simulation, peer, expected, step, has_copy):
 def test_lapsed_approval_does_not_commit_in_a_step_that_is_trained_again():
     simulation, (peer,) = train_mesh(1, 4)
     expected = stop_after_steps(simulation, peer)
-    approval = AmendmentApproval.from_lists(3, [()], (Amendment(from_step=5, skip_batches=1),))
-    simulation.operators._save_approval(peer, approval)
+    approval = ApproveAmendments.from_list((3, 0), (Amendment(from_step=5, skip_batches=1),))
+    peer.submit_decision(approval)
     flip_byte(simulation, peer, "gradient-4", 40)
     check_records(simulation, peer, expected)
 
@@ -111,7 +111,7 @@ def test_address_changes_only_after_the_recomputed_steps():
     expected = stop_after_steps(simulation, peer)
     withdraw_new_approval(simulation, [peer])
     members = (replace(peer.member, address="moved:0"),)
-    peer.approve_change(MemberApproval(membership_step=0, members=members))
+    peer.submit_decision(ApproveMembers(base=(0, 0), members=members))
     flip_byte(simulation, peer, "gradient-2", 40)
     check_records(simulation, peer, expected)
     assert simulation.checker.membership_step > len(expected)

@@ -307,4 +307,4 @@ class ModelMesh:
     def check_start(self, *_):
         pass
 
-    check_proposal = check_state = check_sent_message = check_start
+    check_state = check_sent_message = check_start

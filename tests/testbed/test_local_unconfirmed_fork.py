@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from burstmesh import api
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
 from burstmesh.local.approval import check_list_is_confirmed
 from tests.peer.test_amended_sources import format_mixture, write_tokens
+from tests.support.decisions import load_amendment_approval
 from tests.support.runs import run_cli, write_run
 
 AMENDMENT = "\n[[amendments]]\nfrom_step = 4\noptimizer.learning_rate = 0.05\n"

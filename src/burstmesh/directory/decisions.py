@@ -27,7 +27,7 @@ from burstmesh.directory import migration
 from burstmesh.durable_files import replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import list_member_changes
-from burstmesh.mesh.decisions.commands import Decision
+from burstmesh.mesh.decisions.commands import Decision, RevokeAll
 from burstmesh.mesh.decisions.requests import LabDecisions, RequestFile
 from burstmesh.mesh.decisions.state import DecisionState, LabState, LogReplay
 from burstmesh.net.credential import MAX_REVOKED_COUNT, Revocations
@@ -39,6 +39,7 @@ from burstmesh.training.record import hash_bytes
 
 REQUEST_FILE_NAMES = ("requests.json", "requests-copy.json")
 """Each has one line of JSON, and one with its hash."""
+_FALLBACK_GENERATION = (1 << 62) + 1
 
 logger = logging.getLogger(__name__)
 
@@ -161,4 +162,6 @@ def _read_request_file(peer_directory: Path, revokes_all: bool) -> RequestFile:
     logger.warning(
         "%s; repeat each decision that was made after this peer last reached a majority", problem
     )
-    return RequestFile(is_incomplete=True, is_migrated=False)
+    # Generation 0 admits every credential, and the log may never have received another one.
+    revocation = RevokeAll(generation=_FALLBACK_GENERATION, is_default=True)
+    return RequestFile(is_incomplete=True, is_migrated=False).add_request(0, revocation)

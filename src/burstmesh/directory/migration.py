@@ -87,7 +87,7 @@ class _Revocations(msgspec.Struct, forbid_unknown_fields=True):
     expiries: dict[str, datetime] = {}
 
 
-class _Hosts(msgspec.Struct):
+class _Hosts(msgspec.Struct, forbid_unknown_fields=True):
     exclusions: tuple[FaultRecord, ...] = ()
     suspicions: tuple[FaultRecord, ...] = ()
     inactive_suspicions: tuple[FaultRecord, ...] = ()
@@ -95,6 +95,12 @@ class _Hosts(msgspec.Struct):
     readmissions: dict[str, str] = {}
     accusations: dict[str, str] = {}
     """These two hold the host name of each event by a random id."""
+    version: object = None
+    revision: object = None
+    audited_steps: object = None
+    retracted_steps: object = None
+    confirmed_domains: object = None
+    failure_domains: object = None
 
     def has_readmitted(self, name: str, other: "_Hosts") -> bool:
         """Return whether this copy has a readmission that is later than all that `other` knows."""

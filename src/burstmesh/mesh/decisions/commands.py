@@ -142,6 +142,8 @@ class RevokeAll(_Decision, frozen=True, kw_only=True):
 
     generation: int
     replaced_generations: tuple[int, ...] = ()
+    is_default: bool = False
+    """It has no effect if the lab has a generation."""
     subject = "generation"
 
     @classmethod

@@ -205,6 +205,8 @@ def _record_effect(state: DecisionState, name: str, decision: Decision) -> Decis
             state, lab = _redeem_invitation(state, lab, decision)
         case Revoke():
             lab = replace(lab, revocations=lab.revocations | decision.revocations)
+        case RevokeAll(is_default=True) if lab.generation:
+            pass
         case RevokeAll(generation=generation) if generation not in lab.replaced_generations:
             replaced = {*lab.replaced_generations, *decision.replaced_generations, lab.generation}
             kept = {d: r for d, r in lab.revocations.items() if r.generation == generation}

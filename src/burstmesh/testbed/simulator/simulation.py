@@ -392,6 +392,9 @@ class Simulation:
             self.scenario, self.network, self.checker, member, self._founders, pool_config
         )
         peer.pinned_members = pinned_members
+        peer.fork_point = next(
+            (p.fork_point for p in self.peers.values() if p.fork_point and not p.is_retired), None
+        )
         self.upgrades.add_peer(peer)
         self.world.call_later(self.world.random.uniform(0, 0.5), peer.start)
 

@@ -127,7 +127,9 @@ class UpgradeOperators:
         def is_finished() -> bool:
             return all(peer.version == upgrade.new_version for peer in self._list_members())
 
-        if not self._world.run_until(is_finished, timeout_s):
+        # Without enough members, as in a fork that some have left, the labs install it by hand.
+        is_possible = len(self._list_members()) >= self._checker.decisions.state.upgrade_quorum
+        if is_possible and not self._world.run_until(is_finished, timeout_s):
             states = "".join(f"\n  {p.describe_state()}, version {p.version}" for p in peers)
             raise ViolationError("progress", f"an approving peer does not upgrade:{states}")
         self._upgrade, self._finished_upgrade = None, upgrade
