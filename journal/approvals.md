@@ -1,5 +1,7 @@
 # Approvals that are used once
 
+[Logged decisions](decisions-in-the-log.md) have replaced this design.
+
 ## The problem
 
 At b4e17e2 an approval named the digest of the list that it replaced, and a leader kept any list that had once

@@ -1,5 +1,7 @@
 # Upgrades store nothing about other labs
 
+[Logged decisions](decisions-in-the-log.md) have replaced this design.
+
 ## Problem
 
 Approvals of upgrades were replicated and stored like those of amendments. But an upgrade needs a working program in each lab at one

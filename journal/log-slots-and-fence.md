@@ -8,7 +8,7 @@ Two problems had one cause: a Paxos slot was a training step, so nothing could c
   neither history, so a later restore of the abandoned one could [outvote](bugs/lagging-member-copies-abandoned-history.md) or
   [silently replace](bugs/abandoned-history-replaces-voted-step.md) committed steps. Four attempts withheld logs that might have been restored.
   A restore is not observable, so each either missed a kind of restore or stalled healthy meshes.
-- Operators' decisions needed [a second replication protocol](approvals.md). They do not use the new entries yet.
+- Operators' decisions needed [a second replication protocol](approvals.md). They [use the new entries](decisions-in-the-log.md) now.
 
 ## Design
 

@@ -1,5 +1,7 @@
 # The other members store a lab's exclusions
 
+[Logged decisions](decisions-in-the-log.md) have replaced this design.
+
 ## The problem
 
 A backup from before a host's exclusion, restored after a reboot or on another machine, let that host compute again.

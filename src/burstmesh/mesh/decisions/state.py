@@ -209,9 +209,10 @@ def _record_effect(state: DecisionState, name: str, decision: Decision) -> Decis
             pass
         case RevokeAll(generation=generation) if generation not in lab.replaced_generations:
             replaced = {*lab.replaced_generations, *decision.replaced_generations, lab.generation}
-            kept = {d: r for d, r in lab.revocations.items() if r.generation == generation}
+            replaced.discard(generation)
+            kept = {d: r for d, r in lab.revocations.items() if r.generation not in replaced}
             lab = replace(lab, generation=generation, revocations=kept)
-            lab = replace(lab, replaced_generations=frozenset(replaced - {generation}))
+            lab = replace(lab, replaced_generations=frozenset(replaced))
         case ExcludeHost():
             lab = replace(lab, exclusions=tuple(dict.fromkeys(lab.exclusions + decision.records)))
         case ReadmitHost():

@@ -7,6 +7,7 @@ other's links, and exchange only the notes of their handshakes.
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 
+from burstmesh.config.members import get_approver_id
 from burstmesh.directory.upgrades import UPGRADE_FILE_NAME
 from burstmesh.mesh.consensus.membership import Members
 from burstmesh.mesh.consensus.recovery import get_recovery_counts
@@ -124,7 +125,14 @@ class UpgradeOperators:
             if peer.version != upgrade.new_version:
                 peer.stage_upgrade(upgrade)
 
+        approver_ids = {peer.name: get_approver_id(peer.member) for peer in peers}
+
         def is_finished() -> bool:
+            for peer in peers:  # A lab with a new key stages it again.
+                approver_id = get_approver_id(peer.member)
+                if approver_ids[peer.name] != approver_id and peer.version != upgrade.new_version:
+                    approver_ids[peer.name] = approver_id
+                    peer.stage_upgrade(upgrade)
             return all(peer.version == upgrade.new_version for peer in self._list_members())
 
         # Without enough members, as in a fork that some have left, the labs install it by hand.
