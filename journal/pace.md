@@ -34,3 +34,16 @@ I expected WAN for the last. But its links were idle for much of the time, in de
 That run also showed that `optimizer` included the waits for the previous commit and for the proposal, up to 49 s for a pass of 0.1 s. They are now `queue` and `commit`.
 
 Hosts whose cores other processes take look idle. They are named only if pools take 80% of the latency.
+
+## A lab that is slowed from outside
+
+Three labs with a quarter of a core each and 96 sequences; eight samples, 6 s apart, in one run of each case.
+
+| Fault in one lab | Before | Now |
+|---|---|---|
+| Its worker is stopped for 0.5 s of every 0.6 s | A healthy lab's hosts, or nothing | That lab, in the six samples whose 20 steps had the fault |
+| Its peer is stopped for 0.8 s of every 1.6 s | "latency" | That lab from the third sample on, with 34 to 49% |
+| None | No such finding | None in eight samples |
+
+**Wrong guess:** that the slowed lab would be the last pool. Plans give it few shards, so it was last in 2 and 9 of 30 steps. What shows the fault is its idle
+cores beside the others' busy ones. A stopped peer leaves nothing in `schedstat`, so it measures the delay of its own timer.

@@ -3,6 +3,8 @@
 import os
 import shutil
 import signal
+import threading
+import time
 from urllib.request import urlopen
 
 import msgspec
@@ -20,7 +22,13 @@ from tests.support.deployment import reserve_address
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import create_run, run_cli
 
+THROTTLING_SWITCHES = [
+    "disable-background-timer-throttling",
+    "disable-backgrounding-occluded-windows",
+]
+"""chromedriver adds these, so that hidden tabs would not be throttled as a user's are."""
 MARKUP = "<img id=injected src=x>"
+PHONE_METRICS = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": False}
 
 
 def start_browser():
@@ -28,6 +36,7 @@ def start_browser():
     options.binary_location = shutil.which("chromium")
     for option in ("headless", "disable-background-networking", "window-size=1280,1000"):
         options.add_argument(f"--{option}")
+    options.add_experimental_option("excludeSwitches", THROTTLING_SWITCHES)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
@@ -71,6 +80,8 @@ def test_dashboard_follows_a_run_with_killed_peers(tmp_path, browser):
         assert mesh.peers[2].wait_for_exit() == -signal.SIGKILL
         wait_until(lambda: get_member_rows(browser)["peer-2"][0].startswith("unreachable"))
         assert get_member_rows(browser)["peer-2"][-3:] == ["-"] * 3
+        wait_for_text(browser, "health", "healthy; not voting: peer-2")
+        assert browser.title.startswith("healthy; not voting: peer-2 - peer-0")
         step_at_kill = max(get_plotted_losses(browser))
         wait_until(lambda: max(get_plotted_losses(browser)) > step_at_kill)
         assert get_text(browser, "remaining")[0].isdigit()
@@ -90,6 +101,18 @@ def test_dashboard_follows_a_run_with_killed_peers(tmp_path, browser):
         mesh.peers[0].send_signal(signal.SIGKILL)
         wait_until(lambda: get_text(browser, "health") == "the peer does not answer")
 
+    data["status"]["members"][1] |= {"is_reachable": True, "is_voting": True, "shortfall": "2x it"}
+    browser.execute_script("renderPage(arguments[0])", data)
+    assert get_member_rows(browser)["peer-1"][0].endswith(", lagging: needs 2x it")
+
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", PHONE_METRICS)
+    script = "return document.getElementById('goodput-chart').getBoundingClientRect().top"
+    wait_until(lambda: browser.execute_script("return document.body.scrollWidth") <= 390)
+    chart_top = browser.execute_script(script)
+    data["headline"][0] = data["status"]["waiting_for"] = "a long cause " * 20
+    data["open_steps"] = dict.fromkeys("123456", "computing")
+    assert browser.execute_script(f"renderPage(arguments[0]); {script}", data) == chart_top
+
     data["status"] |= {"name": MARKUP, "waiting_for": MARKUP}
     data["status"]["members"][2] |= {"name": MARKUP, "error": MARKUP}
     browser.execute_script("renderPage(arguments[0])", data)
@@ -104,6 +127,14 @@ def wait_for_text(browser, element_id, expected_text):
 
 def get_speed_texts(browser):
     return get_text(browser, "goodput"), get_text(browser, "remaining")
+
+
+def check_remaining_time(status, remaining_s):
+    """Return whether the page has a remaining time, and assert that it follows from the speed."""
+    if remaining_s and status["latest_step"]:
+        token_count = (status["run_last_step"] - status["step"]) * status["latest_step"]["tokens"]
+        assert remaining_s == pytest.approx(token_count / status["tokens_per_second"])
+    return remaining_s
 
 
 def create_mesh(tmp_path, worker_counts, until_step=None, **run_settings):
@@ -127,10 +158,13 @@ def test_stall_has_no_speed_and_names_the_present_outage(tmp_path, browser):
         wait_until(lambda: "Errno" in get_member_rows(browser).get("peer-1", [""])[0])
         wait_for_text(browser, "health", "stalled: no majority")
         assert get_speed_texts(browser) == ("-", "-")
+        assert browser.title.startswith("stalled: no majority")
         assert "tokens/s" not in run_cli("status", peer.directory).stdout
         voter.start()
         wait_until(lambda: get_text(browser, "remaining")[0].isdigit())
         wait_until(lambda: get_member_rows(browser)["peer-1"][0] in ("leader", "voting"))
+        script = "return [latestData.status, latestData.remaining_s]"
+        wait_until(lambda: check_remaining_time(*browser.execute_script(script)))
         voter.send_signal(signal.SIGSTOP)
         wait_until(lambda: get_member_rows(browser)["peer-1"][0].startswith("unreachable"))
         state = get_member_rows(browser)["peer-1"][0]
@@ -147,6 +181,7 @@ def test_page_survives_a_pause_and_a_restart_of_its_peer(tmp_path, browser):
         assert (get_text(browser, "step"), *get_speed_texts(browser)) == ("6 of 900", "-", "-")
         assert "paused at --until-step 6" in get_text(browser, "waiting-for")
 
+        wait_until(lambda: get_plotted_losses(browser))
         # No request times out, so only the age of the data can cause the notice.
         browser.execute_script("AbortSignal.timeout = () => undefined")
         peer.send_signal(signal.SIGSTOP)
@@ -214,3 +249,62 @@ def test_page_shows_a_divergence_after_its_peer_has_exited(tmp_path, browser):
             assert mesh.peers[0].process.wait(300) == 2
     wait_until(lambda: "no longer answers" in get_text(browser, "data-age"))
     assert (get_text(browser, "health"), *get_speed_texts(browser)) == ("diverged", "-", "-")
+
+
+def test_hidden_page_shows_the_end_that_another_page_fetched_first(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [0], steps=4)
+    with mesh:
+        mesh.wait_for_step(0)
+        browser.get(url)
+        wait_for_text(browser, "health", "stalled: no lab has workers")
+        browser.execute_script("document.onvisibilitychange = () => (window.wasHidden = true)")
+        hidden_page = browser.current_window_handle
+        browser.switch_to.new_window("tab")
+        browser.get(url)
+        (peer,) = mesh.peers
+        peer.send_signal(signal.SIGTERM)
+        peer.wait_for_exit()
+        peer.command = [*peer.command, "--workers", "1"]
+        peer.start()
+        wait_for_text(browser, "health", "finished")
+    browser.switch_to.window(hidden_page)
+    wait_until(lambda: "data from" in get_text(browser, "data-age"))
+    assert browser.execute_script("return window.wasHidden")
+    assert get_text(browser, "health") == "finished"
+
+
+def test_page_loads_over_a_slow_link(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [1], until_step=3)
+    with mesh:
+        mesh.wait_for_step()
+        browser.set_network_conditions(latency=50, throughput=100_000)
+        browser.get(url)
+        wait_for_text(browser, "health", "paused")
+        assert get_text(browser, "loss-chart") == "Loading the charts"
+        wait_until(lambda: len(get_plotted_losses(browser)) == 3)
+        script = "return performance.getEntriesByName(plotly.src)[0].transferSize"
+        assert 0 < browser.execute_script(script) < 2_000_000
+        browser.get(url)
+        wait_until(lambda: get_plotted_losses(browser))
+        assert browser.execute_script(script) == 0
+
+
+def test_page_names_a_peer_that_is_paused_repeatedly(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [1, 1], steps=1_000_000)
+    is_done = threading.Event()
+
+    def pause_repeatedly():
+        while not is_done.is_set():
+            for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+                mesh.peers[1].send_signal(signal_number)
+                time.sleep(0.8)
+
+    with mesh:
+        mesh.wait_for_step(5)
+        browser.get(url)
+        (thread := threading.Thread(target=pause_repeatedly)).start()
+        try:
+            wait_until(lambda: "peer-1's peer, unresponsive" in get_text(browser, "pace"))
+        finally:
+            is_done.set()
+            thread.join()

@@ -45,6 +45,8 @@ def create_step(step, latency_s=(8, 6, 0, 2, 1), is_timed=True, **fields_by_lab)
 
 
 SLOW_VOTER = {"shard_count": 0, "downlink_seconds": 10}
+BUSY_HOSTS = {"useful_core_seconds": 90}
+STOPPED_HOSTS = {"useful_core_seconds": 15}
 
 
 @pytest.mark.parametrize(
@@ -59,6 +61,10 @@ SLOW_VOTER = {"shard_count": 0, "downlink_seconds": 10}
         ({"a": {"peer_seconds": 9}}, "peer CPU", "a's state thread, 90%"),
         ({"latency_s": (5, 12, 0, 2, 1)}, "latency", "60% of it is exchange"),
         ({"latency_s": (9, 0.5, 0, 0.4, 0.1)}, "hosts", "pools take 90%"),
+        ({"a": BUSY_HOSTS, "b": BUSY_HOSTS, "c": STOPPED_HOSTS}, "hosts", "c's hosts, only 15%"),
+        ({"a": BUSY_HOSTS, "c": {"core_seconds": 5, "useful_core_seconds": 0}}, "hosts", "a's"),
+        ({"c": STOPPED_HOSTS | {"useful_core_seconds": 0, "uplink_seconds": 9}}, "WAN", "c's up"),
+        ({"a": BUSY_HOSTS, "c": {"peer_paused_share": 0.4}}, "peer CPU", "c's peer, unresponsive"),
         ({"c": SLOW_VOTER}, "latency", "nothing is over 40% busy"),
         ({"b": SLOW_VOTER, "c": SLOW_VOTER}, "WAN", "downlink, 100%"),
     ],

@@ -249,6 +249,8 @@ class LoadReport(_Report, frozen=True):
     thread_name: str = ""
     thread_s: float = 0.0
     """The time in which the busiest thread ran, or waited for a core."""
+    paused_share: float = 0.0
+    """The share of the recent time in which the event thread did not respond."""
 
 
 class VoteReport(_Report, frozen=True):

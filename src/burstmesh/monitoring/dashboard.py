@@ -13,12 +13,13 @@ from burstmesh.monitoring.status import PeerStatus
 from burstmesh.monitoring.step_history import StepHistory
 
 DATA_PATH = "/dashboard.json"
+PLOTLY_PATH = "/plotly.min.js"
 CONTENT_SECURITY_POLICY = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src data:"
 """Plotly sets styles inline."""
 POLL_TIMEOUT_S = 10.0
 """A page that has not polled for this long counts as closed."""
-FINAL_POLL_WAIT_S = 3.0
-"""Longer than `POLL_INTERVAL_MS` of dashboard.js."""
+FINAL_POLL_WAIT_S = 5.0
+"""Longer than `POLL_INTERVAL_MS` of dashboard.js, to which a hidden tab adds up to a second."""
 
 
 class StaticFile(NamedTuple):
@@ -34,7 +35,7 @@ STATIC_FILES = {
     "/": StaticFile("burstmesh.monitoring", "static/index.html", "text/html; charset=utf-8"),
     "/dashboard.css": StaticFile("burstmesh.monitoring", "static/dashboard.css", "text/css"),
     "/dashboard.js": StaticFile("burstmesh.monitoring", "static/dashboard.js", "text/javascript"),
-    "/plotly.min.js": StaticFile("plotly", "package_data/plotly.min.js", "text/javascript"),
+    PLOTLY_PATH: StaticFile("plotly", "package_data/plotly.min.js", "text/javascript"),
 }
 
 

@@ -1,6 +1,7 @@
 """Measures a peer's traffic with other members, and its busiest thread, between commits."""
 
 import contextlib
+import math
 import threading
 from collections.abc import Callable
 from functools import partial
@@ -13,6 +14,10 @@ from burstmesh.runtime import Link, Runtime
 
 BACKGROUND_THREADS = ("canary", "http", "manifest", "scrub", "snapshot", "state-cache")
 """An ordinary step does not wait for these."""
+PAUSE_SAMPLE_INTERVAL_S = 0.2
+MIN_PAUSE_S = 0.2
+"""A shorter delay of a timer is ordinary load."""
+PAUSE_TIME_CONSTANT_S = 10.0
 
 
 class LoadMeter:
@@ -23,6 +28,18 @@ class LoadMeter:
         self._link_totals: dict[Link, tuple[int, int]] = {}
         self._relayed_bytes = 0
         self._thread_totals_s = _read_thread_times()
+        self._paused_share = 0.0
+        self._sample_pause(runtime.get_time())
+
+    def _sample_pause(self, scheduled_at: float) -> None:
+        """Count the delay of this timer as a pause of the peer."""
+        now = self._runtime.get_time()
+        self._runtime.call_later(PAUSE_SAMPLE_INTERVAL_S, partial(self._sample_pause, now))
+        elapsed_s = now - scheduled_at
+        delay_s = elapsed_s - PAUSE_SAMPLE_INTERVAL_S
+        share = delay_s / elapsed_s if delay_s >= MIN_PAUSE_S else 0.0
+        weight = -math.expm1(-elapsed_s / PAUSE_TIME_CONSTANT_S)
+        self._paused_share += weight * (share - self._paused_share)
 
     def close_step(self) -> None:
         """Give the node's heartbeats the load since the last call."""
@@ -46,7 +63,8 @@ class LoadMeter:
         times_s = {t: total - previous.get(t, 0.0) for t, total in self._thread_totals_s.items()}
         thread = max(times_s, key=times_s.__getitem__, default=threading.main_thread())
         name = "event" if thread is threading.main_thread() else thread.name
-        return LoadReport(sent_bytes, received_bytes, name, times_s.get(thread, 0.0))
+        thread_s = times_s.get(thread, 0.0)
+        return LoadReport(sent_bytes, received_bytes, name, thread_s, round(self._paused_share, 3))
 
 
 def _read_thread_times() -> dict[threading.Thread, float]:

@@ -1,6 +1,7 @@
 """The HTTP endpoints: the dashboard at /, /metrics (Prometheus) and /health."""
 
 import contextlib
+import gzip
 import io
 import os
 import socket
@@ -28,6 +29,8 @@ if TYPE_CHECKING:
     from prometheus_client import Metric
 
 REQUEST_TIMEOUT_S = 5.0
+RESPONSE_TIMEOUT_S = 600.0
+"""The charts' script has 1.4 MB after compression."""
 MAX_HEADER_BYTES = 1 << 14
 """The standard parser accepts 6 MB, for which it can hold the peer's GIL for minutes."""
 MAX_CONNECTION_COUNT = 16
@@ -181,10 +184,17 @@ def serve_metrics(
             path = self.path.partition("?")[0]
             code, content_type, body = _build_response(peer_directory, dashboard_data, path)
             self.send_response(code)
+            if path == dashboard.PLOTLY_PATH:
+                self.send_header("Cache-Control", "max-age=86400")
+                self.send_header("Vary", "Accept-Encoding")
+                if "gzip" in self.headers.get("Accept-Encoding", ""):
+                    self.send_header("Content-Encoding", "gzip")
+                    body = gzip.compress(body, 6)
             self.send_header("Content-Type", content_type)
             self.send_header("Content-Length", str(len(body)))
             self.send_header("Content-Security-Policy", dashboard.CONTENT_SECURITY_POLICY)
             self.end_headers()
+            self.connection.settimeout(RESPONSE_TIMEOUT_S)
             self.wfile.write(body)
 
         def log_message(self, format: str, *args: Any) -> None:

@@ -3,6 +3,7 @@
 import logging
 import math
 import os
+import statistics
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -31,7 +32,6 @@ from burstmesh.monitoring.step_metrics import (
     STALL_FACTOR,
     StepMetrics,
     compute_core_shares,
-    compute_goodput,
     compute_typical_step_s,
 )
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
@@ -199,6 +199,7 @@ class Monitor:
         is_impaired = is_impaired or was_receiving_paused() or is_contradicted
         evaluated = self._get_evaluated_record()
         lagging = node.leadership.find_lagging_labs(node.get_peers())
+        step_s = compute_typical_step_s([step.duration_s for step in self._recent_steps])
         return PeerStatus(
             name=node.settings.name,
             pid=os.getpid(),
@@ -213,10 +214,10 @@ class Monitor:
             held_out_loss=evaluated.held_out_loss if evaluated else None,
             held_out_losses=evaluated.held_out_losses if evaluated else {},
             held_out_step=evaluated.step if evaluated else None,
-            tokens_per_second=None
-            if state in ("stalled", "diverged")
-            else compute_goodput(self._recent_steps),
-            typical_step_s=self._compute_typical_step_s(),
+            tokens_per_second=statistics.fmean(s.tokens for s in self._recent_steps) / step_s
+            if step_s and state not in ("stalled", "diverged")
+            else None,
+            typical_step_s=step_s,
             latest_step=self._latest_step,
             role=self._get_role(),
             leader=node.leadership.leader,
@@ -275,9 +276,6 @@ class Monitor:
         )
         has_cause = has_error or is_disputed or node.amendments.is_fork_undecided
         return bool(has_cause) and self._latest_step is None
-
-    def _compute_typical_step_s(self) -> float | None:
-        return compute_typical_step_s([step.duration_s for step in self._recent_steps])
 
     def _get_run_last_step(self) -> int:
         driver = self._node.driver

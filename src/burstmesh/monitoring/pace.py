@@ -22,6 +22,8 @@ RECENT_STEP_COUNT = 20
 START_UP_STEP_COUNT = 2
 """These include the workers' start, the first weights and the probes of the links."""
 SATURATED_SHARE = 0.8
+MIN_LOSS_SHARE = 0.2
+"""The loss of time or of cores for which one lab is named."""
 
 PaceLimit = Literal["hosts", "WAN", "peer CPU", "latency"]
 LIMITS_BY_RESOURCE: dict[str, PaceLimit] = {
@@ -38,6 +40,9 @@ class LabLoad(msgspec.Struct, frozen=True):
     sent_bytes_per_second: float
     received_bytes_per_second: float
     peer_thread: str
+    paused_share: float = 0.0
+    """Of the time, in which the lab's peer did not respond."""
+    core_count: float = 0.0
 
 
 class Pace(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,7 +101,25 @@ def _compute_load(works: Sequence[LabWork], duration_s: float) -> LabLoad:
         sum(work.sent_bytes for work in works) / duration_s,
         sum(work.received_bytes for work in works) / duration_s,
         statistics.mode(work.peer_thread for work in works),
+        statistics.fmean(work.peer_paused_share for work in works),
+        sum(work.core_seconds for work in works) / duration_s,
     )
+
+
+def _describe_underused_lab(labs: dict[str, LabLoad]) -> str | None:
+    """Name the lab, if any, whose cores would add `MIN_LOSS_SHARE` if as busy as the others'.
+
+    Hosts that are stopped or descheduled look idle, and plans move their shards to other labs.
+    """
+    shares = {n: load.busy_shares["hosts"] for n, load in labs.items() if load.core_count}
+    busy_core_count = sum(share * labs[name].core_count for name, share in shares.items())
+    if len(shares) < 2 or not busy_core_count:
+        return None
+    median = statistics.median(shares.values())
+    lost_core_count, name = max(((median - s) * labs[n].core_count, n) for n, s in shares.items())
+    if lost_core_count < MIN_LOSS_SHARE * busy_core_count:
+        return None
+    return f"{name}'s hosts, only {shares[name]:.0%} busy against {median:.0%} in the median lab"
 
 
 def _find_limit(
@@ -107,7 +130,13 @@ def _find_limit(
     names = {*contributors, *ranked[: len(labs) // 2 + 1]}
     loads = [(share, n, resource) for n in names for resource, share in labs[n].busy_shares.items()]
     share, name, resource = max(loads, default=(0.0, "", ""))
-    if share >= SATURATED_SHARE:
+    paused_share, paused_name = max(((labs[n].paused_share, n) for n in names), default=(0.0, ""))
+    if paused_share >= MIN_LOSS_SHARE:
+        return "peer CPU", f"{paused_name}'s peer, unresponsive for {paused_share:.0%} of the time"
+    is_saturated = share >= SATURATED_SHARE
+    if (resource == "hosts" or not is_saturated) and (reason := _describe_underused_lab(labs)):
+        return "hosts", reason
+    if is_saturated:
         subject = f"{labs[name].peer_thread} thread" if resource == "peer" else resource
         return LIMITS_BY_RESOURCE[resource], f"{name}'s {subject}, {share:.0%} busy"
     phase = max(latency, key=latency.__getitem__)

@@ -122,9 +122,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     held_out_step: int | None = None
     """The step of `held_out_loss`: the last one up to `step` that was evaluated."""
     tokens_per_second: float | None
-    """Goodput over the recent steps that this peer did not replay. None during a stall."""
+    """Goodput over the recent steps that this peer did not replay, without those that stalled."""
     typical_step_s: float | None = None
-    """The mean duration of those steps, without the ones that stalled."""
+    """The mean duration of those steps."""
     latest_step: StepMetrics | None
     role: PeerRole
     leader: str | None
@@ -169,6 +169,11 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
             has_workers = any(member.worker_count for member in self.members)
             return "stalled" if has_workers else "stalled: no lab has workers", "error"
         if self.is_healthy:
+            absent_names = [member.name for member in self.members if not member.is_voting]
+            lagging_names = [member.name for member in self.members if member.shortfall]
+            for condition, names in (("not voting", absent_names), ("lagging", lagging_names)):
+                if names:
+                    return f"healthy; {condition}: {', '.join(names)}", "warning"
             return "healthy", "healthy"
         if self.lacks_workers:
             return "unhealthy: this lab has no workers", "error"

@@ -43,6 +43,7 @@ class LabWork(msgspec.Struct, frozen=True):
     """The bytes over the link's capacity, or 0 unless the link has been a bottleneck."""
     peer_thread: str = ""
     peer_seconds: float = 0.0
+    peer_paused_share: float = 0.0
 
 
 class LastPool(msgspec.Struct, frozen=True):

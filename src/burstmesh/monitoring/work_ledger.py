@@ -70,6 +70,7 @@ class WorkLedger:
                 downlink_seconds=_compute_link_seconds(load.received_bytes, downlink),
                 peer_thread=load.thread_name,
                 peer_seconds=round(load.thread_s, 4),
+                peer_paused_share=load.paused_share,
             )
         return labs
 

@@ -33,10 +33,17 @@ function setText(id, textContent, className = "") {
   Object.assign(document.getElementById(id), { textContent, className });
 }
 
+function setHeadline(text, severity) {
+  setText("health", text, severity);
+  const status = latestData?.status;
+  document.title = status ? `${text} - ${status.name}: step ${formatNumber(status.step)}` : text;
+}
+
 function describeMember(member, leader) {
   if (!member.is_reachable) return [`unreachable: ${member.error ?? "no connection yet"}`, "error"];
   if (!member.is_voting) return ["not voting", "warning"];
-  return [member.name === leader ? "leader" : "voting", "healthy"];
+  const role = member.name === leader ? "leader" : "voting";
+  return member.shortfall ? [`${role}, lagging: needs ${member.shortfall}`, "warning"] : [role, "healthy"];
 }
 
 function createMemberRow(member, leader) {
@@ -61,6 +68,19 @@ function createMemberRow(member, leader) {
   return row;
 }
 
+// The text does not wait for this script, which takes seconds on a slow link.
+function loadPlotly() {
+  const script = Object.assign(document.createElement("script"), { id: "plotly", src: "plotly.min.js" });
+  const setChartTexts = (text) => ["loss-chart", "goodput-chart"].forEach((id) => setText(id, text));
+  setChartTexts("Loading the charts");
+  script.onload = () => {
+    setChartTexts("");
+    drawCharts(latestData);
+  };
+  script.onerror = () => script.remove(); // The next update repeats the request.
+  document.head.append(script);
+}
+
 function drawChart(id, curves, rangemode, hasSteps) {
   const traces = Object.entries(curves).map(([name, { steps, values }]) => ({
     name, x: steps, y: values, mode: steps.length < 50 ? "lines+markers" : "lines",
@@ -80,10 +100,16 @@ function drawChart(id, curves, rangemode, hasSteps) {
   Plotly.react(id, traces, layout, CHART_CONFIG);
 }
 
+function drawCharts({ status, curves }) {
+  if (!document.getElementById("plotly")) loadPlotly();
+  if (!window.Plotly) return;
+  drawChart("loss-chart", { training: curves.loss, "held-out": curves.held_out_loss }, "normal", status.step);
+  drawChart("goodput-chart", { "tokens/s": curves.tokens_per_second }, "tozero", status.step);
+}
+
 function renderPage({ status, curves, headline, remaining_s, open_steps }) {
-  document.title = `${status.name}: step ${formatNumber(status.step)}`;
   setText("name", `${status.name} (${status.role})`);
-  setText("health", ...headline);
+  setHeadline(...headline);
   setText("step", `${formatNumber(status.step)} of ${formatNumber(status.run_last_step)}`);
   document.getElementById("progress").value = status.run_last_step ? status.step / status.run_last_step : 1;
   setText("loss", formatNumber(status.loss, 4));
@@ -100,8 +126,7 @@ function renderPage({ status, curves, headline, remaining_s, open_steps }) {
   setText("pool-events", formatCounts(status.pool.counters));
   const rows = status.members.map((member) => createMemberRow(member, status.leader));
   document.getElementById("members").replaceChildren(...rows);
-  drawChart("loss-chart", { training: curves.loss, "held-out": curves.held_out_loss }, "normal", status.step);
-  drawChart("goodput-chart", { "tokens/s": curves.tokens_per_second }, "tozero", status.step);
+  drawCharts({ status, curves });
 }
 
 function renderOutage() {
@@ -111,7 +136,7 @@ function renderOutage() {
     setText("data-age", `(the peer no longer answers; ${age})`);
     return;
   }
-  setText("health", startingReason ?? "the peer does not answer", "error");
+  setHeadline(startingReason ?? "the peer does not answer", "error");
   setText("data-age", latestData ? `(${age})` : "");
   setText("goodput", "-");
   setText("remaining", "-");
