@@ -110,3 +110,21 @@ of eight steps, while the hypervisor took 0.6 to 1.5 of its 4 cores. A peer's pr
 
 **Question for separate machines:** what bounds the step of `cooperative --setup one-host` at 4d5bafcc, and where does the CPU time of a real 4-core peer go? `peer-load` takes
 under half of the CPU time a GB that real machines took, so it cannot say.
+
+| Steps 5 to 14, one run | s a step | Step / limit | How it was counted |
+|---|---|---|---|
+| **Measured** | **15.0** | | 8,740 tokens/s. c352daf4 did not run on these machines |
+| **Limit: the hosts' cores** | **10.2** | **1.47** | Each shard's first finished attempt, over 128 cores |
+| Limit: a peer's interface | 7.6 | 2.0 | 950 MB received |
+
+| Seconds since the median peer began the step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| A host has the weights | 3.0 | 8.7 | 10.3 | 1.6 |
+| A host's last attempt ends | 15.3 | 21.9 | 25.7 | 3.8 |
+| A peer has its pool's sum | 16.3 | 26.4 | 28.6 | 2.2 |
+| A peer has the whole gradient | 30.2 | 30.9 | 31.6 | 0.7 |
+| A peer has committed | 33.3 | 38.3 | 40.5 | 2.3 |
+
+Until 90% had finished, the hosts' cores computed for 73%, did other work for 7%, and were idle for 18%, of which 8% for weights. In seven of ten steps the last pool's sum
+came 5 to 14 s after its last attempt. The peers examined there had fallen behind: their pass ended 9 to 12 s after the gradient, and a healthy one's 2 s. A peer's process took 26 to 45 CPU-seconds
+a step, and the kernel and the tunnel 12 to 16 more. On one 4-core peer, Muon's kernels were half of the process's time. Three such peers held the GIL in 32 to 56% of the samples.
