@@ -62,7 +62,7 @@ def test_commands_report_a_lone_members_log_that_ends_before_its_snapshot(tmp_pa
 
 
 def create_corrupt_parent(tmp_path, is_amended=True):
-    """Return a member's directory. Its last record, of step 4, is corrupt."""
+    """Return a member's directory. Its last record, of step 4, is corrupt, and its entries are lost."""
     peers = create_mesh(tmp_path, [1, 0]).peers
     with run_peers(peers, until_step=3):
         pass
@@ -75,6 +75,7 @@ def create_corrupt_parent(tmp_path, is_amended=True):
     content = bytearray((path := directory / "data/log").read_bytes())
     content[-40] ^= 1
     path.write_bytes(content)
+    (directory / "data/log-tail").unlink()
     assert read_committed_amendments(directory) == (3, ())
     members = [m for m in load_members(directory / "members.toml") if m.name == peers[0].name]
     (tmp_path / "members.toml").write_text(format_members(members))
@@ -171,7 +172,11 @@ def test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval(tm
     (peer,) = peers = create_mesh(tmp_path, [1]).peers
     with run_peers(peers, until_step=4):
         pass
-    sizes = {path: path.stat().st_size for path in peer.directory.glob("data/log*")}
+    sizes = {
+        path: path.stat().st_size
+        for path in peer.directory.glob("data/log*")
+        if "tail" not in path.name
+    }
     with run_peers(peers, until_step=6):
         pass
     approve_rate(peer, 20)

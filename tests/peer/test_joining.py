@@ -121,7 +121,7 @@ def test_used_expired_replaced_and_altered_tokens_are_refused(deployment, monkey
     deployment.run_init(f"--peer=a={address}", "--peer=b")
     expired = invite_lab(deployment, "a", "late", "--lifetime-hours", 1e-6)
     replaced, token = (invite_lab(deployment, "a", "c") for _ in range(2))
-    a = deployment.start_peer("a", worker_count=0)
+    a, _ = (deployment.start_peer(name, worker_count=0) for name in "ab")
     check_refusal(deployment, expired, "has expired")
     check_refusal(deployment, replaced, "withdrawn or replaced")
     check_refusal(deployment, token[:-1], "incomplete or altered")

@@ -148,6 +148,8 @@ def test_start_repairs_either_log_from_the_other(directory, original, name):
 def test_fork_repeats_an_amendment_whose_record_vote_and_approval_are_lost(directory, tmp_path):
     remove_accepted_record(directory)
     corrupt_record(directory, LAST_STEP)
+    for path in directory.glob("data/log-tail*"):
+        path.unlink()
     fork_run(directory, LAST_STEP - 1, tmp_path / "fork")
     assert "[[amendments]]" in (tmp_path / "fork/run.toml").read_text()
 

@@ -99,10 +99,11 @@ def find_approved_list(peer_directory: Path) -> Amendments | None:
 
 
 def list_proposed_lists(path: Path) -> list[Amendments]:
-    """Return the list of each lab's latest approval. The peer reports unreadable decisions."""
+    """Return each lab's latest approved list, and `known_amendments`, unless they are unreadable."""
     with contextlib.suppress(InputError):
-        approvals = read_decisions(path).preview.approvals.values()
-        return [a.amendments or () for a in approvals if isinstance(a, ApproveAmendments)]
+        approvals = (own := read_decisions(path)).preview.approvals.values()
+        lists = (a.amendments or () for a in approvals if isinstance(a, ApproveAmendments))
+        return [*lists, own.file.known_amendments]
     return []
 
 
@@ -256,6 +257,11 @@ def get_trained_run(path: Path, run: RunConfig, step: int) -> RunConfig:
     return replace(run, data=replace(run.data, sources=sources))
 
 
+def _has_decided(peer_directory: Path) -> bool:
+    requests = read_decisions(peer_directory).file.requests
+    return any(request.decision.subject == "amendments" for request in requests)
+
+
 def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunConfig:
     """Load a run config file, or a peer directory's run with the amendments of its log.
 
@@ -269,7 +275,7 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
     approved = find_approved_list(source) if step in (0, _find_fork_step(source)) else None
     if approved is not None:
         amendments = approved
-    elif not (step or amendments or find_amendment_approval(source)):
+    elif not (step or amendments or _has_decided(source)):
         return run  # A joining lab knows only its run.toml.
     if steps := _list_missing_steps(run.amendments, amendments):
         logger.warning(

@@ -82,7 +82,7 @@ def read_decisions(peer_directory: Path, revokes_all: bool = False) -> LabDecisi
     member = load_own_member(peer_directory)
     file = _read_request_file(peer_directory, revokes_all)
     state = replay_log(peer_directory, open_log(peer_directory))
-    if not file.is_migrated:
+    if not (file and file.is_migrated):
         file = migration.import_decisions(peer_directory, member, state, file, revokes_all)
     return LabDecisions(member, state, file)
 
@@ -146,12 +146,12 @@ def _read_copy(path: Path) -> RequestFile | None:
         raise InputError(f"{path} is from a later version of burstmesh: {error}") from None
 
 
-def _read_request_file(peer_directory: Path, revokes_all: bool) -> RequestFile:
+def _read_request_file(peer_directory: Path, revokes_all: bool) -> RequestFile | None:
     paths = [peer_directory / name for name in REQUEST_FILE_NAMES]
     if file := next(filter(None, map(_read_copy, paths)), None):
         return file
     if not any(path.exists() for path in paths):
-        return RequestFile(is_migrated=False)
+        return None
     problem = f"{paths[0]} and its copy are empty or corrupt"
     # A lone member's log lacks every revocation since its peer last ran.
     if not revokes_all and len(load_members(peer_directory / MEMBERS_FILE_NAME)) == 1:

@@ -119,11 +119,18 @@ class _Ancestors(msgspec.Struct):
 
 
 def import_decisions(
-    directory: Path, member: Member, state: DecisionState, file: RequestFile, revokes_all: bool
+    directory: Path,
+    member: Member,
+    state: DecisionState,
+    file: RequestFile | None,
+    revokes_all: bool,
 ) -> RequestFile:
     """Return `file` with the decisions of the old files. `state` is that of the log."""
     ledger = _read_ledger(directory, member)
     hosts = _merge_hosts(directory, member, ledger)
+    file = file or RequestFile(
+        quarantines=hosts.suspicions, is_incomplete=hosts.is_incomplete, is_migrated=False
+    )
     is_replaced = revokes_all or any(isinstance(d, RevokeAll) for _, d in file.requests)
     decisions = [
         *_convert_revocations(directory, member, ledger, is_replaced),
@@ -133,8 +140,6 @@ def import_decisions(
     for name in sorted({record.host.name for record in hosts.exclusions}):
         records = tuple(record for record in hosts.exclusions if record.host.name == name)
         decisions.append(ExcludeHost(host_name=name, records=records))
-    if file == RequestFile(is_migrated=False):  # Otherwise `readmit` may have changed these.
-        file = replace(file, quarantines=hosts.suspicions, is_incomplete=hosts.is_incomplete)
     for decision in decisions:
         encoded = msgspec.msgpack.encode(decision, order="deterministic")
         file = file.add_request(int.from_bytes(hash_bytes(encoded)[:7]), decision)

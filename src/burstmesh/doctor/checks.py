@@ -11,6 +11,7 @@ from burstmesh.config.peer import LISTEN_ADVICE
 from burstmesh.directory.copied_files import check_empty_files
 from burstmesh.directory.decisions import read_decisions
 from burstmesh.directory.invitations import accepts_founders
+from burstmesh.directory.migration import list_admitted_fork_ids
 from burstmesh.directory.sockets import PeerNotRunningError
 from burstmesh.directory.startup import DirectoryInUseError, lock_directory
 from burstmesh.directory.upgrades import load_upgrades
@@ -56,6 +57,7 @@ def _check_start(directory: Path) -> Iterator[Finding]:
         with lock_directory(directory):
             check_lone_directory(directory)
             read_decisions(directory)
+            list_admitted_fork_ids(directory, "")
     except DirectoryInUseError:
         pass  # The check of the links reports it.
     except InputError as error:

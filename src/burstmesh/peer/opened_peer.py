@@ -26,7 +26,12 @@ from burstmesh.directory.amendments import (
     read_committed_amendments,
     use_peer_locations,
 )
-from burstmesh.directory.decisions import migrate_decisions, read_decisions, save_request_file
+from burstmesh.directory.decisions import (
+    build_revocations,
+    migrate_decisions,
+    read_decisions,
+    save_request_file,
+)
 from burstmesh.directory.members import save_members
 from burstmesh.directory.migration import list_admitted_fork_ids
 from burstmesh.directory.queued_writes import convert_write_errors
@@ -93,7 +98,7 @@ class OpenedPeer:
         members = load_members(directory / MEMBERS_FILE_NAME)
         self.own_member = find_own_member(directory, self.credential, members)
         check_lone_directory(directory)
-        request_file = retry_disk_operation(partial(read_decisions, directory)).file
+        decisions = retry_disk_operation(partial(read_decisions, directory))
         engine = create_engine(run)
         self.layout = engine.layout
         self.memory_plan = plan_worker_memory(
@@ -121,9 +126,10 @@ class OpenedPeer:
                 load_cached_state=partial(self.state_cache.load_state, run),
             )
         self.request_file = retry_disk_operation(
-            partial(migrate_decisions, directory, request_file)
+            partial(migrate_decisions, directory, decisions.file)
         )
-        self.admitted_fork_ids = list_admitted_fork_ids(directory, self.stored.identity.fork_id)
+        fork_ids = list_admitted_fork_ids(directory, self.stored.identity.fork_id)
+        self.revocations = build_revocations(decisions.lab, fork_ids)
         use_peer_locations(self.stored.corpus, directory)
         self.run_key = compute_run_key(self.stored.identity, self.founders)
         self.digests = MemberDigests(directory, self.run_key)

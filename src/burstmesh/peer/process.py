@@ -167,6 +167,7 @@ class Peer:
         )
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
+        network.transport.set_revocations(opened.revocations)
         # A peer that only dials out still needs a port for its own machine's workers.
         address = opened.config.listen or "127.0.0.1:0"
         address = format_address(parse_address(address)[0], network.transport.listen(address))
@@ -257,7 +258,7 @@ class Peer:
     def _follow_decisions(self) -> None:
         decisions = self._node.decisions
         own = decisions.own
-        revocations = build_revocations(own.lab, self._opened.admitted_fork_ids)
+        revocations = build_revocations(own.lab, self._opened.revocations.fork_ids)
         self._network.transport.set_revocations(revocations)
         if decisions.is_current:
             self._workers.admit_earlier_credentials()

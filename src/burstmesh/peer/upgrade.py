@@ -97,8 +97,8 @@ class Upgrader:
         self._own_id, self._run_id = get_approver_id(node.membership.own_member), run_id
         self._notes: dict[str, tuple[_Note, float]] = {}
         """Each other peer's latest one, and the time at which it expires."""
-        self._checked: tuple[Upgrade, bool] | None = None
-        """The staged upgrade of the latest check, and whether it was due."""
+        self._checked_upgrade: Upgrade | None = None
+        self._was_due = False
         self._check: Future[str] | None = None
         self._checked_at = -math.inf
         self._check_error: str | None = None
@@ -113,10 +113,10 @@ class Upgrader:
             )
         is_due = self._is_due(upgrade.new_version)
         interval_s = 0.0 if is_due and not self._check_error else CHECK_INTERVAL_S
-        if self._checked != (upgrade, is_due) or not (
-            self._check or now < self._checked_at + interval_s
-        ):
-            self._checked, self._check = (upgrade, is_due), self._start_check(upgrade.program)
+        is_changed = upgrade is not self._checked_upgrade or is_due != self._was_due
+        self._checked_upgrade, self._was_due = upgrade, is_due
+        if is_changed or not (self._check or now < self._checked_at + interval_s):
+            self._check = self._start_check(upgrade.program)
         if not (self._check and self._check.done()):
             return None
         error = _describe_failure(upgrade, self._check)

@@ -39,13 +39,27 @@ def stage_upgrade(
         raise InputError("give either --program and --step, or --withdraw")
     new_version = get_program_version(path := os.path.abspath(program))
     upgrade = Upgrade(step=step, old_version=get_version(), new_version=new_version, program=path)
-    log_decision(peer_directory, StageUpgrade(upgrade=upgrade))
+    is_reversion = _warn_of_decided_upgrade(peer_directory, new_version)
+    log_decision(peer_directory, StageUpgrade(upgrade=upgrade, is_reversion=is_reversion))
     state = read_decisions(peer_directory).state
     print(
         f"The peer changes to version {new_version} once step {step} is committed and "
         f"{state.upgrade_quorum} of the {len(state.members)} members have staged that version. "
         "`burstmesh amend --pending` shows the tally."
     )
+
+
+def _warn_of_decided_upgrade(peer_directory: Path, next_version: str) -> bool:
+    """Return whether the lab gives up a decided upgrade, whose program may be broken."""
+    from burstmesh.config.members import get_approver_id
+    from burstmesh.directory.decisions import read_decisions
+
+    own = read_decisions(peer_directory)
+    version, staged = own.state.upgrade_version, own.state.upgrades.get(get_approver_id(own.member))
+    if not staged or staged.new_version != version or version in (get_version(), next_version):
+        return False
+    print(f"The mesh had decided on version {version}, so other labs may have to go back too.")
+    return True
 
 
 def _withdraw_upgrade(peer_directory: Path) -> None:
@@ -63,7 +77,8 @@ def _withdraw_upgrade(peer_directory: Path) -> None:
             f"{peer_directory} has no upgrade to withdraw; "
             "to go back, run this command with the earlier version"
         )
-    log_decision(peer_directory, StageUpgrade(upgrade=None, is_reversion=is_applied))
+    is_reversion = is_applied or _warn_of_decided_upgrade(peer_directory, version)
+    log_decision(peer_directory, StageUpgrade(upgrade=None, is_reversion=is_reversion))
     print("Withdrew the upgrade.")
     if is_applied:
         revert_upgrades(peer_directory, version)

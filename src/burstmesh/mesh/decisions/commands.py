@@ -181,7 +181,7 @@ class StageUpgrade(_Decision, frozen=True, kw_only=True):
     upgrade: Upgrade | None
     """None withdraws the staged one."""
     is_reversion: bool = False
-    """The lab's peer has upgraded, and goes back."""
+    """The operator knows that the mesh has decided on the lab's earlier one."""
     subject = "upgrade"
 
 

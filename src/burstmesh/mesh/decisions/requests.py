@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from burstmesh.config.members import Member, get_approver_id
+from burstmesh.config.run import Amendments
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import (
     Approval,
@@ -51,6 +52,8 @@ class RequestFile(msgspec.Struct, frozen=True, kw_only=True):
     quarantines: tuple[FaultRecord, ...] = ()
     is_incomplete: bool = False
     """See `FaultRecords`. Both concern only the lab's own pool, so they are not logged."""
+    known_amendments: Amendments = ()
+    """The latest committed list. A start without data/ needs it to accept deleted corpus files."""
     is_migrated: bool = True
     """False while an earlier release may still change the files that it keeps decisions in."""
 

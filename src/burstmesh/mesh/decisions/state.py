@@ -271,7 +271,7 @@ def _stage_upgrade(state: DecisionState, command: StageUpgrade) -> DecisionState
     elif previous and previous.new_version == version not in versions:
         raise InputError(
             f"too late: the mesh has decided to upgrade to version {version}; "
-            "`burstmesh upgrade --withdraw` can go back once the peer has done so"
+            "repeat this command to go back from it"
         )
     if upgrade:
         upgrades[command.approver_id] = upgrade

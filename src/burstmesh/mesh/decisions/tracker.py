@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from burstmesh.config.amendments import find_past_change
+from burstmesh.config.amendments import find_past_change, list_added_streams
 from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus.lost_records import list_member_changes
 from burstmesh.mesh.consensus.membership import Members
@@ -101,7 +101,7 @@ class DecisionTracker:
         """
         return self._confirmed_steps == (self._replica.head.step, self._replica.run.last_step)
 
-    def save_file(self, file: RequestFile, on_saved: Callable[[], None]) -> None:
+    def save_file(self, file: RequestFile, on_saved: Callable[[], None] | None = None) -> None:
         """Replace the lab's requests. They take effect in `own` at once."""
         self._context.disk.submit(partial(self._context.ports.save_request_file, file), on_saved)
         self._set_decisions(self.state, file)
@@ -112,7 +112,10 @@ class DecisionTracker:
     def follow_log(self) -> None:
         if (key := self._get_log_key()) != self._log_key:
             self._log_key = key
-            self._set_decisions(self._read_state(), self.own.file)
+            self._set_decisions(state := self._read_state(), self.own.file)
+            amendments, file = state.amendments, self.own.file
+            if amendments != file.known_amendments and list_added_streams(amendments):
+                self.save_file(replace(file, known_amendments=amendments))
 
     def select_amendments(self) -> Amendments:
         """Return the list of the next step. One that is computed again keeps its list."""
