@@ -30,6 +30,9 @@ which therefore need no code of their own.
 | `RevokeAll` may drop the digests of every other generation | The check of all orders: a stale request, logged between a `Revoke` and the `RevokeAll` that it followed, dropped that revocation | It drops only those of replaced generations |
 | One member that has upgraded by the log is enough to follow | Reading the earlier tests: a lab that has not gone back would draw the others into the new version again | Its log must be longer than the follower's |
 | Two corrupt copies of the requests can count as an empty file | The same: a generation that was never logged would become 0, which admits every credential | A fallback generation, which applies only if the log has none |
+| A record's entries need no other copy | Three tests that compute a lost record again: its hash now covers approvals, which nothing could rebuild | `log-tail` keeps the entries of earlier steps |
+| A lab needs no copy of other labs' approvals | A peer without `data/` refused to start, since only they had shown that its deleted files were dropped | Its own file has the last committed list that adds files |
+| A decided upgrade cannot be withdrawn | A lone member whose program hung could then stage no other version | A command that has seen the decision goes back from it |
 
 `tests/mesh/test_decision_model.py` applies every order of up to six requests and steps, through the real log, with the simulator's independent tally. Paxos's model check needed no change, since a command is opaque to it.
 
@@ -37,5 +40,4 @@ which therefore need no code of their own.
 
 - Without a majority nothing is logged, and `join` is refused except at a founding. An upgrade needs 11 of 16, or 3 of 3.
 - A restore without a reboot no longer keeps a lone member's later decisions, or a founding inviter's. `/dev/shm` covered only that half of the restores; both halves are now one stated limit.
-- A record that every copy has lost cannot be rebuilt from its hash if it had entries. That now includes step 1, and each step that follows a decision.
 - A fork no longer stores other labs' exclusions for a lab that enters it by `init`.

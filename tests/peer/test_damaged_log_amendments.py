@@ -62,7 +62,7 @@ def test_commands_report_a_lone_members_log_that_ends_before_its_snapshot(tmp_pa
 
 
 def create_corrupt_parent(tmp_path, is_amended=True):
-    """Return a member's directory. Its last record, of step 4, is corrupt, and its entries are lost."""
+    """Return a member's directory. The record of step 4 is corrupt, and `log-tail` is lost."""
     peers = create_mesh(tmp_path, [1, 0]).peers
     with run_peers(peers, until_step=3):
         pass

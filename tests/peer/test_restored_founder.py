@@ -34,7 +34,7 @@ def test_founder_that_lacks_the_change_of_members_confirms_no_withdrawal(peers, 
     monkeypatch.setattr(decisions, "WITHDRAWAL_TIMEOUT_S", 3.0)
     with run_peers([founder], until_step=BACKUP_STEP):
         wait_until(founder.get_status)
-        with pytest.raises(InputError, match="not logged yet.*can still commit"):
+        with pytest.raises(InputError, match=r"not logged yet.*can still commit"):
             approve_amendments(founder.directory, is_withdrawal=True)
 
 

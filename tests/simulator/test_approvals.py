@@ -1,6 +1,7 @@
 """Approvals that are revoked, withdrawn and restored from backups, in the mesh simulator."""
 
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -73,21 +74,32 @@ def count_withdrawn_approvals(monkeypatch):
     monkeypatch.setattr(state_module, "_set_approval", set_approval)
 
 
-def start_forks_without_a_majority(monkeypatch):
-    monkeypatch.setattr(DecisionTracker, "is_fork_undecided", False)
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_checker_finds_a_withdrawn_approval_that_counts(monkeypatch, has_bug):
+    if has_bug:
+        count_withdrawn_approvals(monkeypatch)
+    simulation = start_simulation(3, steps=1000)
+    first, second, _ = simulation.peers.values()
+    simulation.operators.approve_list([first], AMENDMENTS)
+    simulation.world.run_until(lambda: False, 3)
+    withdraw_approval(first)
+    simulation.world.run_until(lambda: False, 3)
+    simulation.operators.approve_list([second], AMENDMENTS)
+    with pytest.raises(ViolationError, match="P4") if has_bug else nullcontext():
+        simulation.world.run_until(lambda: False, 5)
 
 
-@pytest.mark.parametrize(
-    ("plant_bug", "fault_names"),
-    [
-        (count_withdrawn_approvals, FAULT_NAMES),
-        (start_forks_without_a_majority, ["amendment", "withdrawal", "fork"]),
-    ],
-)
-def test_simulator_finds_the_bug(monkeypatch, plant_bug, fault_names):
-    plant_bug(monkeypatch)
-    scenarios = (create_scenario(seed, 3, fault_names) for seed in range(200))
-    assert any((run_scenario(scenario).failure or "").startswith("P4") for scenario in scenarios)
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_checker_finds_a_fork_that_begins_without_a_majority(monkeypatch, has_bug):
+    if has_bug:
+        monkeypatch.setattr(DecisionTracker, "is_fork_undecided", False)
+    simulation = start_simulation(3, steps=1000)
+    operators, approve_list = simulation.operators, simulation.operators.approve_list
+    operators.approve_list = lambda peers, amendments: approve_list(peers[:1], amendments)
+    assert operators.fork_run(list(simulation.peers.values()))
+    step = len(simulation.checker.records)
+    with pytest.raises(ViolationError, match="P4") if has_bug else nullcontext():
+        assert not simulation.world.run_until(lambda: len(simulation.checker.records) > step, 20)
 
 
 AMENDMENTS = (Amendment(from_step=900, skip_batches=1),)
@@ -169,7 +181,9 @@ def test_withdrawal_reports_whether_a_stopped_leaders_vote_has_committed(
     simulation.require_step("at the end", len(checker.records) + 3, lambda: peers)
     is_committed = bool(checker.run.amendments or checker.membership_step)
     result = approver.node.decisions.state.results[key]
-    assert is_committed == ("too late" in result) == is_leader_back
+    assert is_committed == ("too late" in result)
+    # The next leader may also log the stopped one's request, which completes a list's majority.
+    assert is_committed == is_leader_back or (is_committed and subject == "amendments")
 
 
 def test_largest_lists_of_all_labs_keep_every_record_within_a_message(monkeypatch):

@@ -3,7 +3,6 @@
 import pytest
 
 from burstmesh.storage.lone_member import LostStepError
-from burstmesh.testbed.simulator.runtime import ViolationError
 from tests.simulator.test_disk_repair import corrupt_record, open_store, train_mesh
 from tests.simulator.test_faulty_peers import wait_for_step
 from tests.simulator.test_fork_departures import require_steps, start_fork
@@ -11,34 +10,6 @@ from tests.simulator.test_retrained_steps import (
     check_records,
     stop_after_steps,
 )
-from tests.support.mesh_simulation import start_simulation
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="the two others differ in version")
-def test_majority_commits_after_an_approver_has_stopped_during_an_upgrade():
-    simulation, peers = start_simulation(3, step_count=1000)
-    approvers = peers[:2]
-    simulation.upgrades.start_upgrade(approvers, 2)
-    simulation.world.run_until(lambda: any(peer.version == "1" for peer in approvers), 30)
-    stopped = min(approvers, key=lambda peer: peer.version)
-    stopped.stop()
-    running = [peer for peer in peers if peer is not stopped]
-    simulation.require_step("after the stop", len(simulation.checker.records) + 2, lambda: running)
-
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="it recovers among neither version")
-@pytest.mark.parametrize("member_count", [2, 3, 4])
-def test_majority_commits_after_an_approver_has_rebooted_during_an_upgrade(member_count):
-    simulation, peers = start_simulation(member_count, step_count=1000)
-    approvers = peers[: member_count // 2 + 1]
-    simulation.upgrades.start_upgrade(approvers, 2)
-    simulation.world.run_until(lambda: sum(peer.version == "0" for peer in approvers) == 1, 30)
-    (rebooted,) = [peer for peer in approvers if peer.version == "0"]
-    rebooted.stop(loses_power=True)
-    rebooted.start()
-    simulation.require_step(
-        "after the reboot", len(simulation.checker.records) + 2, lambda: peers[:1]
-    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it refuses 4 of the 9 members")

@@ -99,7 +99,7 @@ def find_approved_list(peer_directory: Path) -> Amendments | None:
 
 
 def list_proposed_lists(path: Path) -> list[Amendments]:
-    """Return each lab's latest approved list, and `known_amendments`, unless they are unreadable."""
+    """Return each lab's latest approved list and `known_amendments`, if they are readable."""
     with contextlib.suppress(InputError):
         approvals = (own := read_decisions(path)).preview.approvals.values()
         lists = (a.amendments or () for a in approvals if isinstance(a, ApproveAmendments))

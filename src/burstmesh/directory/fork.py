@@ -571,8 +571,11 @@ def _has_unlogged_entry(votes: StoredVoteState, log: RecordLog) -> bool:
 
 def _has_pending_list(path: Path) -> bool:
     """Any majority includes an approver of a committed list, whose own file has that approval."""
-    changes = read_decisions(path, revokes_all=True).preview.list_pending_changes()
-    return any(isinstance(change, ApproveAmendments) for change, _ in changes)
+    own = read_decisions(path, revokes_all=True)
+    changes = own.preview.list_pending_changes()
+    return own.file.is_incomplete or any(
+        isinstance(change, ApproveAmendments) for change, _ in changes
+    )
 
 
 def _describe_first_approval(path: Path, amendments: Amendments) -> str | None:

@@ -6,7 +6,7 @@ step and no other, until a later entry replaces it.
 
 A lone member also appends each entry to `log-copy`, which supplies the steps that `log` has lost.
 
-Control entries are in `log-tail` until the next step's record includes them.
+Control entries are appended to `log-tail`, and the next step's record includes them.
 """
 
 import threading

@@ -1,4 +1,7 @@
-"""The files for the control entries that no step record holds yet."""
+"""The files to which control entries are appended, before a step record holds them.
+
+They keep the entries of earlier steps, without which a lost record could not be computed again.
+"""
 
 import contextlib
 
@@ -17,7 +20,7 @@ _decoder = msgspec.msgpack.Decoder(tuple[ControlEntry, str | None])
 
 
 class LogTail:
-    """One file. It holds the entries that follow one step, from index 1 on."""
+    """One file. It holds the entries of ascending steps, each from index 1 on."""
 
     def __init__(self, directory: Directory, name: str, fork_tag: ForkTag) -> None:
         """Read the entries up to the first corrupt or foreign one."""
@@ -27,7 +30,8 @@ class LogTail:
         with contextlib.suppress(ReadError):
             for frame in read_frames(directory, name):
                 entry, tag = _decoder.decode(frame.payload)
-                is_next = not self.entries or entry.parent_id == self.entries[-1].slot_id
+                last = self.entries[-1] if self.entries else None
+                is_next = not last or entry.step > last.step or entry.parent_id == last.slot_id
                 if fork_tag.is_foreign(tag) or not is_next:
                     break
                 self.entries.append(entry)
@@ -38,8 +42,10 @@ class LogTail:
             self._directory.truncate(self._name, self._end_offsets[-1])
 
     def write_entries(self, entries: tuple[ControlEntry, ...]) -> None:
-        """Durably replace the contents. Stored entries that begin `entries` are not rewritten."""
-        count = len(self.entries) if tuple(self.entries) == entries[: len(self.entries)] else 0
+        """Durably replace those from the step of `entries` on. Equal ones are not rewritten."""
+        earlier = [entry for entry in self.entries if entry.step < entries[0].step]
+        entries, count = (*earlier, *entries), len(self.entries)
+        count = count if tuple(self.entries) == entries[:count] else len(earlier)
         del self.entries[count:], self._end_offsets[count + 1 :]
         offsets, tag = self._end_offsets[-1:], self._fork_tag.get_written_tag()
         self._directory.truncate(self._name, offsets[0])

@@ -159,12 +159,16 @@ class DecisionTracker:
         """`peers` holds this peer and the members it reaches. Any majority knows an extension."""
         replica, consensus = self._replica, self._context.consensus
         step, last_step = replica.head.step, replica.run.last_step
-        if step < last_step or any(
-            max(h.committed_step, h.fetch.logged_step, h.vote.accepted_step) > step
-            for h in peers.values()
+        if (
+            step < last_step
+            or self.is_awaiting_approval
+            or any(
+                max(h.committed_step, h.fetch.logged_step, h.vote.accepted_step) > step
+                for h in peers.values()
+            )
         ):
             self._confirmed_steps = None
-        elif consensus.state.is_fenced and not (self.is_awaiting_approval or self.lacks_entries):
+        elif consensus.state.is_fenced and not self.lacks_entries:
             is_settled = self.select_amendments() == replica.run.amendments and all(
                 h.log.head.position <= self.state.position and not h.decisions.has_accepted_entry
                 for h in peers.values()
