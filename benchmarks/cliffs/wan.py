@@ -14,7 +14,6 @@ from benchmarks.harness.delay_line import IFF_NO_PI, IFF_TUN, TUNSETIFF
 from benchmarks.harness.network import CLONE_NEWNET, ROUTER_ADDRESS, Network
 from benchmarks.machines.processes import run_child
 
-MTU = 1500
 BYTES_PER_MEGABIT = 125e3
 CONDITIONS = struct.Struct("ddd")
 SITE_RATES = struct.Struct("dd")
@@ -27,6 +26,7 @@ class WanSettings:
     uplink_megabits_per_s: float | None = None
     round_trip_s: float = 0.018
     queue_s: float = 0.05
+    mtu: int = 1500
 
 
 class Wan:
@@ -37,12 +37,12 @@ class Wan:
     ) -> None:
         self._settings = settings
         self.sites = [
-            stack.enter_context(Network(MTU, ROUTER_ADDRESS + (index + 2 << 16)))
+            stack.enter_context(Network(settings.mtu, ROUTER_ADDRESS + (index + 2 << 16)))
             for index in range(site_count)
         ]
         control_path, program = directory / "wan-control", directory / "wan-switch"
         self._control = os.open(control_path, os.O_RDWR | os.O_CREAT)
-        devices = [_open_device(site) for site in self.sites]
+        devices = [_open_device(site, settings.mtu) for site in self.sites]
         for descriptor in (self._control, *devices):
             stack.callback(os.close, descriptor)
         self.set_loss(0.0)
@@ -65,7 +65,7 @@ class Wan:
         os.pwrite(self._control, rates, CONDITIONS.size + SITE_RATES.size * site_index)
 
 
-def _open_device(site: Network) -> int:
+def _open_device(site: Network, mtu: int) -> int:
     """Create the site's default route. Without offloads, a loss is that of one packet."""
 
     def open_in_namespace() -> int:
@@ -78,6 +78,6 @@ def _open_device(site: Network) -> int:
 
     with ThreadPoolExecutor(1) as executor:
         descriptor = executor.submit(open_in_namespace).result()
-    lines = [f"link set wan mtu {MTU} txqueuelen 10000 up", "route add default dev wan"]
+    lines = [f"link set wan mtu {mtu} txqueuelen 10000 up", "route add default dev wan"]
     site.router.run_batch("ip", lines)
     return descriptor

@@ -12,7 +12,7 @@ import struct
 import sys
 import termios
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from burstmesh.config.members import parse_address
 from burstmesh.errors import InputError
@@ -47,6 +47,10 @@ _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
 _TCP_MIN_RTT_INFO = struct.Struct("=148xI")
 # Its tcpi_unacked, tcpi_rtt, tcpi_snd_ssthresh, tcpi_snd_cwnd and tcpi_min_rtt.
 _TCP_WINDOW_INFO = struct.Struct("=24xI40xI4xII64xI")
+# Its tcpi_segs_out, tcpi_data_segs_out, tcpi_bytes_sent and tcpi_bytes_retrans.
+_TCP_SENT_INFO = struct.Struct("=136xI16xI40xQQ")
+_SEGMENT_HEADER_BYTES = 66
+"""Ethernet, IPv4 and TCP with timestamps."""
 # Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
 _INTERFACE_ADDRESS = struct.Struct("=16s4x4s16x")
 # Linux's struct ucred: the process, user and group ids.
@@ -267,6 +271,26 @@ def measure_round_trip(connection: socket.socket) -> float:
 def count_arrived_bytes(connection: socket.socket) -> int:
     """Return the bytes that TCP has received, read or not, or 0 if the kernel reports none."""
     return _read_tcp_info(connection, _TCP_RECEIVED_INFO)
+
+
+class SentCounts(NamedTuple):
+    """Each count includes repeated segments."""
+
+    segment_count: int = 0
+    data_segment_count: int = 0
+    data_bytes: int = 0
+    repeated_bytes: int = 0
+
+    def get_wire_bytes(self) -> int:
+        return self.data_bytes + _SEGMENT_HEADER_BYTES * self.segment_count
+
+
+def count_sent_bytes(connection: socket.socket) -> SentCounts:
+    """Return zeros if the kernel reports nothing."""
+    with contextlib.suppress(OSError, struct.error):
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_SENT_INFO.size)
+        return SentCounts(*_TCP_SENT_INFO.unpack(info))
+    return SentCounts()
 
 
 def _read_tcp_info(connection: socket.socket, field: struct.Struct) -> int:

@@ -52,6 +52,7 @@ from burstmesh.net.handshake import (
 )
 from burstmesh.net.link import SocketLink
 from burstmesh.net.proxy import get_proxy_url, open_proxy_connection
+from burstmesh.net.uplink import Uplink
 from burstmesh.runtime import Identity, LinkHandler, Role, Traffic
 
 logger = logging.getLogger(__name__)
@@ -93,6 +94,7 @@ class Transport:
         """Returns whether it has taken ownership of the connection."""
         self.is_worker_deferred: Callable[[RemoteCertificate], bool] = lambda certificate: False
         """While this is true, that worker's handshake gets no reply, as if the peer were down."""
+        self.uplink = Uplink()
         self._process_id = os.urandom(8)
         self._proxy_url = get_proxy_url()
         self._handshake_timeout_s = handshake_timeout_s
@@ -407,6 +409,8 @@ class Transport:
             link.send_credential_update(self.revocations)
         if link.remote.role == "member" and is_member:
             sockets.select_congestion_control(connection.socket)
+            link.uplink = self.uplink
+            self.uplink.add_socket(connection.socket)
         is_local = sockets.is_local(connection.socket)
         link.add_connection(
             index, connection.remove_encryption() if is_local else connection, certificate
