@@ -6,9 +6,8 @@ open, and a step's sums appear `--latency-s` after the lab has finished the step
 
 import argparse
 import asyncio
-import math
 import multiprocessing
-import queue
+import os
 import statistics
 import tempfile
 import time
@@ -26,7 +25,10 @@ from burstmesh.config.members import Member
 from burstmesh.net.credential import Credential
 from burstmesh.net.frames import WireProtocol
 from burstmesh.net.identity import create_member_credential
+from burstmesh.net.link import SocketLink
+from burstmesh.net.sockets import count_sent_bytes
 from burstmesh.net.transport import Transport
+from burstmesh.peer.member_router import get_bulk_stream_count
 from burstmesh.runtime import Buffer, Identity, Link
 
 PORT = 7000
@@ -47,12 +49,13 @@ class Lab:
 
     def __init__(self, arguments: argparse.Namespace, index: int) -> None:
         self._arguments, self._index = arguments, index
-        self.links: dict[int, Link] = {}
+        self.links: dict[int, SocketLink] = {}
         self.finished_times: list[float] = []
         self._sum_counts, self._finished_counts = Counter[tuple[int, int]](), Counter[int]()
         self._payload = memoryview(bytes(SUM_BYTES))
 
     def handle_open(self, link: Link) -> None:
+        assert isinstance(link, SocketLink)
         self.links[int(link.remote.name)] = link
 
     def handle_close(self, link: Link) -> None:
@@ -96,37 +99,30 @@ async def run_lab(
 ) -> None:
     hosts[index].namespace.enter()
     lab, transport = Lab(arguments, index), Transport(credentials[index])
-    import os; os.nice(15)
-    if os.environ.get("OFF"):
-        transport.uplink.capacity.add_sample = lambda *a: None
-    if os.environ.get("FIX"):
-        transport.uplink.max_bytes_per_s = float(os.environ["FIX"]) * 125e3
+    os.nice(15)  # The switch must not wait for a core.
+    transport.uplink.set_limit(arguments.upload_mbit)
+    if arguments.no_pacing:
+        transport.uplink.capacity.add_sample = lambda counts, duration_s: None  # type: ignore[method-assign]
     transport.set_members([Member(name=c.name, certificate=c.certificate) for c in credentials])
     transport.serve("member", PROTOCOL, lab)
     transport.listen(f"{hosts[index].address}:{PORT}")
     await asyncio.to_thread(barrier.wait)
     for other, host in enumerate(hosts[:index]):
-        remote, stream_count = Identity("member", str(other)), min(4, math.ceil(12 / (len(hosts) - 1)))
+        remote, stream_count = Identity("member", str(other)), get_bulk_stream_count(len(hosts))
         transport.connect(f"{host.address}:{PORT}", remote, PROTOCOL, lab, stream_count)
     while len(lab.links) < len(hosts) - 1:
         await asyncio.sleep(0.1)
     await asyncio.to_thread(barrier.wait)
-    for k in lab.links.values():
-        if os.environ.get("CAP"):
-            k.streams[1].connection.socket.setsockopt(1, 47, int(float(os.environ["CAP"]) * 125e3 / 15))
-        if os.environ.get("LOW"):
-            k.streams[1].connection.socket.setsockopt(6, 25, int(os.environ["LOW"]))
     lab.begin_step(1, 0.0)
+    started_at = time.time()
     lab.begin_step(2, arguments.latency_s)
-    while len(lab.finished_times) < arguments.steps + 1:
+    while len(lab.finished_times) < arguments.steps:
         await asyncio.sleep(0.25)
-        if os.environ.get("TRACE") and index == 3:
-            u = transport.uplink
-            print(f"{u.bytes_per_s/125e3:.0f}/{u.capacity._rates[-1]/125e3 if u.capacity._rates else 0:.0f}/{u.capacity._losses[-1]*100:.0f}", end=" ")
-    if os.environ.get("SS") and index == 3:
-        os.system("ss -tin | grep bbr | awk 'length($0)>0' | sort -t: -k9 | grep retrans | head -3; nstat -a | egrep -i 'retr|dsack|spur|probe|timeout' | awk '{printf \"%s=%s \",$1,$2}'")
-    counts = list(transport.uplink._counts.values())
-    results.put((lab.finished_times, time.process_time(), sum(c.repeated_bytes for c in counts) / sum(c.data_bytes for c in counts)))
+    sockets = [s.connection.socket for k in lab.links.values() for s in k.streams.values()]
+    counts = list(map(count_sent_bytes, sockets))
+    loss = sum(c.repeated_bytes for c in counts) / sum(c.data_bytes for c in counts)
+    sent_rate = hosts[index].namespace.get_byte_counts()[1] / (time.time() - started_at)
+    results.put(([started_at, *lab.finished_times], time.process_time(), loss, sent_rate))
     await asyncio.to_thread(barrier.wait)
 
 
@@ -151,16 +147,19 @@ def measure_exchange(arguments: argparse.Namespace) -> None:
         for index in range(len(hosts)):
             shared = hosts, credentials, barrier, results
             process = context.Process(
-                target=lambda *values: uvloop.run(run_lab(*values)), args=(arguments, index, *shared)
+                target=lambda *values: uvloop.run(run_lab(*values)),
+                args=(arguments, index, *shared),
             )
             process.start()
             stack.callback(process.kill)
-        times, cpu_s, losses = zip(*(results.get(timeout=300) for _ in hosts), strict=True)
+        rows = [results.get(timeout=300) for _ in hosts]
+    times, cpu_s, losses, sent_rates = zip(*rows, strict=True)
     ends = [statistics.median(step_times) for step_times in zip(*times, strict=False)]
     byte_count = (SUM_BYTES + FINISHED_BYTES) * arguments.chunks * (1 - 1 / arguments.labs)
-    limit_s = byte_count / (arguments.mbit * BYTES_PER_MEGABIT)
+    limit_s = byte_count / ((arguments.upload_mbit or arguments.mbit) * BYTES_PER_MEGABIT)
     step_s = (ends[arguments.steps] - ends[0]) / arguments.steps
     print(f"{step_s:.2f} s a step, {step_s / limit_s:.3f} times the limit;", end=" ")
+    print(f"{statistics.mean(sent_rates) / BYTES_PER_MEGABIT:.1f} Mbit/s sent;", end=" ")
     print(f"{statistics.mean(losses):.1%} repeated; {statistics.mean(cpu_s):.2f} CPU-s a lab")
 
 
@@ -168,13 +167,15 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--labs", type=int, default=16)
-    add("--chunks", type=int, default=160)
-    add("--steps", type=int, default=4)
-    add("--latency-s", type=float, default=3.0)
-    add("--mbit", type=float, default=200, help="each uplink's rate")
+    add("--chunks", type=int, default=80)
+    add("--steps", type=int, default=6)
+    add("--latency-s", type=float, default=2.0)
+    add("--mbit", type=float, default=100, help="each uplink's rate")
     add("--downlink-ratio", type=float, default=1, help="a downlink's rate over the uplink's")
     add("--queue-s", type=float, default=0.03)
     add("--loss", type=float, default=0.0)
     add("--mtu", type=int, default=9000)
+    add("--upload-mbit", type=float, help="each lab's `[limits] upload_mbit`")
+    add("--no-pacing", action="store_true", help="pace only to the limit")
     add("--congestion-control", help="the only one that the labs may use")
     measure_exchange(parser.parse_args())

@@ -43,9 +43,12 @@ static double get_time(void) {
     return now.tv_sec + now.tv_nsec / 1e9;
 }
 
-/* Takes ownership of `packet`, and drops it if the queue is longer than `queue_s`. */
-static void push_packet(Queue *queue, Packet *packet, double now, double rate, double delay_s) {
-    if (queue->idle_time < now) queue->idle_time = now;
+/* Takes ownership of `packet`, which has arrived within `age_s` before `now`, and drops it if the
+   queue is longer than `queue_s`. So a pause of this process causes no loss. */
+static void push_packet(
+    Queue *queue, Packet *packet, double now, double age_s, double rate, double delay_s
+) {
+    if (queue->idle_time < now - age_s) queue->idle_time = now - age_s;
     if (queue->idle_time - now > control->queue_s) {
         free(packet);
         return;
@@ -58,7 +61,7 @@ static void push_packet(Queue *queue, Packet *packet, double now, double rate, d
     queue->tail = packet;
 }
 
-static void read_packets(int site, double now) {
+static void read_packets(int site, double now, double age_s) {
     static unsigned char buffer[65536];
     for (int size; (size = read(devices[site].fd, buffer, sizeof buffer)) > 0;) {
         int destination = buffer[DESTINATION_OCTET_OFFSET] - FIRST_SITE_OCTET;
@@ -69,7 +72,7 @@ static void read_packets(int site, double now) {
         packet->destination = destination;
         memcpy(packet->bytes, buffer, size);
         double rate = control->sites[site].up_bytes_per_s;
-        push_packet(&uplinks[site], packet, now, rate, control->delay_s);
+        push_packet(&uplinks[site], packet, now, age_s, rate, control->delay_s);
     }
 }
 
@@ -98,17 +101,18 @@ int main(int argc, char **argv) {
         devices[site] = (struct pollfd){atoi(argv[site + 2]), POLLIN, 0};
         fcntl(devices[site].fd, F_SETFL, O_NONBLOCK);
     }
-    for (;;) {
+    for (double now = get_time();;) {
         usleep(TICK_US);
         poll(devices, site_count, 0);
-        double now = get_time();
+        double age_s = get_time() - now;
+        now += age_s;
         for (int site = 0; site < site_count; site++)
-            if (devices[site].revents & POLLIN) read_packets(site, now);
+            if (devices[site].revents & POLLIN) read_packets(site, now, age_s);
         for (Queue *uplink; (uplink = find_due_uplink(now));) {
             Packet *packet = uplink->head;
             uplink->head = packet->next;
             double rate = control->sites[packet->destination].down_bytes_per_s;
-            push_packet(&downlinks[packet->destination], packet, packet->due_time, rate, 0);
+            push_packet(&downlinks[packet->destination], packet, packet->due_time, 0, rate, 0);
         }
         for (int site = 0; site < site_count; site++) write_packets(site, now);
     }

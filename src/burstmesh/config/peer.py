@@ -66,6 +66,11 @@ class MetricsConfig(Section, frozen=True, kw_only=True):
     """The HOST:PORT of /metrics and /health. Port 0 selects a free port."""
 
 
+class LimitsConfig(Section, frozen=True, kw_only=True):
+    upload_mbit: Annotated[float, msgspec.Meta(ge=1)] | None = None
+    """The most that the peer sends to other labs, in Mbit/s. Its own workers do not count."""
+
+
 class PeerConfig(Section, frozen=True, kw_only=True):
     name: str
     listen: str | None = None
@@ -81,6 +86,7 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     data: LocalDataConfig = LocalDataConfig()
     storage: StorageConfig = StorageConfig()
     metrics: MetricsConfig = MetricsConfig()
+    limits: LimitsConfig = LimitsConfig()
 
     def __post_init__(self) -> None:
         try:

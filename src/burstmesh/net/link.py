@@ -15,7 +15,6 @@ import logging
 import math
 from collections.abc import Callable
 from datetime import UTC, datetime
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -32,8 +31,7 @@ from burstmesh.net.sockets import (
     is_local,
     measure_round_trip,
 )
-from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, FrameWriter, Stream
-from burstmesh.net.uplink import Flow, Uplink
+from burstmesh.net.streams import NO_BYTES, Frame, FrameQueue, Stream
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 
 logger = logging.getLogger(__name__)
@@ -67,8 +65,6 @@ class SocketLink:
         """Its sockets end at BURSTMESH_PROXY, so their addresses say nothing of the remote."""
         self.relay_name: str | None = None
         self.is_punched = False
-        self.uplink: Uplink | None = None
-        """Paces the bulk streams of a link between labs."""
         self.process_id = b""
         """The remote transport's random id, once the link is open."""
         self.bulk_stream_count = 0
@@ -156,20 +152,12 @@ class SocketLink:
     def _start_stream(self, stream: Stream, carries_payloads: bool) -> None:
         if carries_payloads:
             self._payload_streams.append(stream)
-            (writer := stream.writer).queues.append(self._payloads)
-            if self.uplink and stream is not self.streams[0]:
-                resume = partial(writer.call_on_loop, writer.start_writing)
-                writer.flow = Flow(self.uplink, resume, partial(self._get_step, writer))
+            stream.writer.queues.append(self._payloads)
         # A worker's messages can announce sums in shared memory.
         is_bulk = carries_payloads or self.remote.role == "worker"
         stream.reader.carries_bulk_data = is_bulk and self.protocol.max_payload_bytes > 0
         stream.reader.start_reading()
         self._schedule_flush()
-
-    def _get_step(self, writer: FrameWriter) -> int | None:
-        """Return the first field of the priority of the most urgent payload that `writer` delays."""
-        priority = self._payloads.get_priority()
-        return next(iter(writer.priority if priority is None else priority), None)
 
     def activate(self) -> None:
         """Pass an open link to its handler."""
@@ -181,7 +169,7 @@ class SocketLink:
         self.is_standby, self.successor = True, successor
         while frame := self._payloads.pop_frame():
             self._payload_bytes -= len(frame.payload)
-            successor._queue_frame(frame)
+            successor._queue_frame(frame, ())
 
     def send(
         self,
@@ -192,12 +180,12 @@ class SocketLink:
     ) -> None:
         if self.close_reason is None:
             view = NO_BYTES if payload is None else memoryview(payload).cast("B")
-            head = self.protocol.encode_head(message, len(view))
-            self._queue_frame(Frame(head, view, on_sent, priority))
+            frame = Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
+            self._queue_frame(frame, priority)
 
-    def _queue_frame(self, frame: Frame) -> None:
+    def _queue_frame(self, frame: Frame, priority: Priority) -> None:
         byte_count = len(frame.payload)
-        (self._payloads if byte_count else self._messages).push_frame(frame)
+        (self._payloads if byte_count else self._messages).push_frame(frame, priority)
         self._payload_bytes += byte_count
         self._has_new_payloads |= bool(byte_count)
         self._has_bulk_data |= byte_count >= MIN_BULK_PAYLOAD_BYTES

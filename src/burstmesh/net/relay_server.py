@@ -191,6 +191,7 @@ class RelayServer:
         """
         loop, unpaused_bytes = asyncio.get_running_loop(), 0
         sockets.select_congestion_control(destination)
+        self._transport.uplink.add_socket(destination, is_paced=True)
         while not silence.expired():
             silence.reschedule(loop.time() + SILENCE_TIMEOUT_FACTOR * self._timeout_s)
             max_bytes = YIELD_BYTES if self.has_own_backlog else BUFFER_BYTES

@@ -36,7 +36,7 @@ NEXT_ADDRESS_DELAY_S = 0.5
 _SIOCGIFADDR = 0x8915
 _MAX_RENO_RTT_S, _MIN_BBR_RTT_S = 0.02, 0.005
 _CONGESTION_NAME_BYTES = 16
-_TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT = 25, 21, 73
+_TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT, _SO_MAX_PACING_RATE = 25, 21, 73, 47
 """From Linux's headers. A Python built against old ones, as conda-forge's is, lacks the names."""
 
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
@@ -47,8 +47,9 @@ _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
 _TCP_MIN_RTT_INFO = struct.Struct("=148xI")
 # Its tcpi_unacked, tcpi_rtt, tcpi_snd_ssthresh, tcpi_snd_cwnd and tcpi_min_rtt.
 _TCP_WINDOW_INFO = struct.Struct("=24xI40xI4xII64xI")
-# Its tcpi_segs_out, tcpi_data_segs_out, tcpi_bytes_sent and tcpi_bytes_retrans.
-_TCP_SENT_INFO = struct.Struct("=136xI16xI40xQQ")
+# Its tcpi_segs_out, tcpi_notsent_bytes, tcpi_data_segs_out, tcpi_delivered, tcpi_bytes_sent and
+# tcpi_bytes_retrans.
+_TCP_SENT_INFO = struct.Struct("=136xI4xI8xI32xI4xQQ")
 _SEGMENT_HEADER_BYTES = 66
 """Ethernet, IPv4 and TCP with timestamps."""
 # Linux's struct ifreq: the interface's name, and the address in its sockaddr_in.
@@ -274,10 +275,12 @@ def count_arrived_bytes(connection: socket.socket) -> int:
 
 
 class SentCounts(NamedTuple):
-    """Each count includes repeated segments."""
+    """The counts of sent segments and bytes include the repeated ones."""
 
     segment_count: int = 0
+    unsent_bytes: int = 0
     data_segment_count: int = 0
+    delivered_segment_count: int = 0
     data_bytes: int = 0
     repeated_bytes: int = 0
 
@@ -291,6 +294,12 @@ def count_sent_bytes(connection: socket.socket) -> SentCounts:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_SENT_INFO.size)
         return SentCounts(*_TCP_SENT_INFO.unpack(info))
     return SentCounts()
+
+
+def limit_pacing_rate(connection: socket.socket, bytes_per_s: float) -> None:
+    """The kernel spaces the segments, including repeated ones. Infinity removes the limit."""
+    value = max(1, int(bytes_per_s)) if bytes_per_s < 1 << 31 else -1
+    set_tuning_option(connection, socket.SOL_SOCKET, _SO_MAX_PACING_RATE, value)
 
 
 def _read_tcp_info(connection: socket.socket, field: struct.Struct) -> int:

@@ -20,7 +20,6 @@ from burstmesh.memory import (
 from burstmesh.net.bulk_thread import BulkThread, Transfer
 from burstmesh.net.connection import BATCH_BYTES, RECORD_BYTES, Connection, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
-from burstmesh.net.uplink import Flow
 from burstmesh.runtime import Buffer, Priority
 
 TURN_BYTES = 1 << 20
@@ -39,7 +38,6 @@ class Frame(NamedTuple):
     head: bytes
     payload: memoryview = NO_BYTES
     on_sent: Callable[[], None] | None = None
-    priority: Priority = ()
 
 
 class FrameQueue:
@@ -49,18 +47,14 @@ class FrameQueue:
         self._heap: list[tuple[Priority, int, Frame]] = []
         self._sequence_numbers = itertools.count()
 
-    def push_frame(self, frame: Frame) -> None:
-        heapq.heappush(self._heap, (frame.priority, next(self._sequence_numbers), frame))
+    def push_frame(self, frame: Frame, priority: Priority = ()) -> None:
+        heapq.heappush(self._heap, (priority, next(self._sequence_numbers), frame))
 
     def pop_frame(self) -> Frame | None:
         try:
             return heapq.heappop(self._heap)[2]
         except IndexError:
             return None
-
-    def get_priority(self) -> Priority | None:
-        """Return that of the next frame, or None if there is none."""
-        return next((priority for priority, _, _ in self._heap[:1]), None)
 
     def clear(self) -> None:
         self._heap.clear()
@@ -200,10 +194,6 @@ class FrameWriter(_Direction):
     def __init__(self, link: StreamOwner, connection: Connection) -> None:
         super().__init__(link, connection)
         self.queues: list[FrameQueue] = []
-        self.flow: Flow | None = None
-        """If set, payloads wait for its credit."""
-        self.priority: Priority = ()
-        """Of the latest frame that has been taken."""
         self.flushed_payload_bytes = 0
         self._taken_bytes = self._taken_payload_bytes = 0
         self._is_waiting = self._has_written = False
@@ -264,22 +254,14 @@ class FrameWriter(_Direction):
     def _queue_next_part(self) -> bool:
         """Call this once the connection is flushed. Return False if nothing is left to send."""
         self._finish_write()
-        max_bytes, taken_bytes = self._connection.part_bytes, self._taken_payload_bytes
-        if self.flow and not self._head:
-            if not self._payload and self.queues[0].get_priority() is None:
-                return False
-            if not (max_bytes := min(max_bytes, self.flow.request_credit())):
-                return False
         if not (self._head or self._payload or self._take_frames()):
             return False
-        head, part = self._head, self._payload[:max_bytes]
+        head, part = self._head, self._payload[: self._connection.part_bytes]
         self._head, self._payload = b"", self._payload[len(part) :] or NO_BYTES
         self._connection.queue_parts(head, part)
         self._has_written |= head is not KEEPALIVE_FRAME
         self._taken_bytes += len(head) + len(part)
         self._taken_payload_bytes += len(part)
-        if self.flow:
-            self.flow.use_credit(self._taken_payload_bytes - taken_bytes)
         return True
 
     def _take_frames(self) -> bool:
@@ -288,7 +270,7 @@ class FrameWriter(_Direction):
         size = 0
         for queue in self.queues:
             while size < RECORD_BYTES and not self._payload and (frame := queue.pop_frame()):
-                head, payload, on_sent, self.priority = frame
+                head, payload, on_sent = frame
                 copied = payload[: max(0, RECORD_BYTES - size - len(head))]
                 parts += (head, copied)
                 size += len(head) + len(copied)

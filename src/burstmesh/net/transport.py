@@ -409,8 +409,7 @@ class Transport:
             link.send_credential_update(self.revocations)
         if link.remote.role == "member" and is_member:
             sockets.select_congestion_control(connection.socket)
-            link.uplink = self.uplink
-            self.uplink.add_socket(connection.socket)
+            self.uplink.add_socket(connection.socket, is_paced=index > 0)
         is_local = sockets.is_local(connection.socket)
         link.add_connection(
             index, connection.remove_encryption() if is_local else connection, certificate

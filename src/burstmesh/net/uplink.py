@@ -1,36 +1,36 @@
-"""Paces all of a peer's traffic to other labs with one token bucket.
+"""Divides a peer's uplink among its connections to other labs, with the kernel's TCP pacing.
 
 Each TCP flow estimates its own rate, and the sum of many BBR estimates exceeds the link that they
-share. So payloads stay in user space until the bucket has tokens. Messages never wait, but their
-bytes count. See journal/congestion-control.md.
+share. Streams that carry only messages are never paced, but their bytes count.
+See journal/congestion-control.md.
 """
 
 import asyncio
 import math
 import socket
-import sys
 from collections import deque
-from collections.abc import Callable
+from dataclasses import dataclass
 
-from burstmesh.net.sockets import SentCounts, count_sent_bytes
+from burstmesh.net.sockets import SentCounts, count_sent_bytes, limit_pacing_rate
 
-GRANT_INTERVAL_S = 0.005
-BUCKET_S = 0.02
-"""The bucket holds the tokens of this long, which is about the shortest queue of a router."""
-MIN_BUCKET_BYTES, MAX_GRANT_BYTES = 1 << 11, 1 << 20
-MAX_WAIT_S = 1.0
-"""A flow yields to those of an earlier step for this long, so its remote end sees no silence."""
-SAMPLE_INTERVAL_S = 0.25
-MIN_SAMPLE_SEGMENTS = 300
-"""Fewer would not show a loss of `MAX_LOSS`."""
-MAX_LOSS = 0.02
-"""More than this above the least recent loss shows that the uplink's queue overflows."""
-LOSS_SAMPLE_COUNT, RATE_SAMPLE_COUNT = 16, 4
-BACKOFF_RATIO = 0.98
-MIN_GROWTH, MAX_GROWTH, GROWTH_RATIO = 0.002, 0.5, 1.5
+PACED_INTERVAL_S, SAMPLE_S = 0.05, 0.25
+MIN_SAMPLE_SEGMENTS = 100
+RATE_SAMPLE_COUNT = 24
+MAX_LOSS = 0.05
+"""A higher share of repeated bytes shows that the uplink's queue overflows."""
+MAX_LOSSY_SAMPLE_COUNT = 28
+"""Loss that the pacing has not removed within this many samples suspends it for as many."""
+BACKOFF_RATIO = 0.97
+MIN_GROWTH, MAX_GROWTH, GROWTH_RATIO = 0.002, 0.5, 1.4
 """Each sample without congestion raises the rate by a share that grows by `GROWTH_RATIO`."""
-MIN_PAYLOAD_SHARE = 0.1
-"""Payloads get this much of the limit, whatever messages and TCP's acknowledgements take."""
+USAGE_WEIGHT = 0.15
+"""Of the latest interval, in a flow's `usage`."""
+FULL_USAGE = 0.85
+"""BBR's probing keeps a flow below its maximum. From this share on, it counts as using it."""
+IDLE_FLOW_COUNT = 8
+"""An idle flow may begin with at most one of this many shares of the rate."""
+REPAYMENT_S, MIN_LIMIT_SHARE = 1.0, 0.1
+"""Bytes beyond the limit lower the rate for this long, but not below that share of the limit."""
 
 
 class CapacityEstimate:
@@ -38,124 +38,104 @@ class CapacityEstimate:
 
     def __init__(self) -> None:
         self.bytes_per_s = math.inf
-        self._growth = MIN_GROWTH
-        self._losses = deque([0.0], maxlen=LOSS_SAMPLE_COUNT)
-        self._rates = deque[float](maxlen=RATE_SAMPLE_COUNT)
+        self._growth, self._lossy_count = MIN_GROWTH, 0
+        self._delivery_rates = deque[float](maxlen=RATE_SAMPLE_COUNT)
 
-    def add_sample(self, counts: SentCounts, duration_s: float, was_paced: bool) -> None:
-        """Loss that a lower rate does not remove is random, and soon no longer counts."""
-        loss = counts.repeated_bytes / counts.data_bytes
-        self._rates.append((counts.data_bytes - counts.repeated_bytes) / duration_s)
-        if loss > min(self._losses) + MAX_LOSS:
-            self.bytes_per_s = BACKOFF_RATIO * min(self.bytes_per_s, max(self._rates))
+    def add_sample(self, counts: SentCounts, duration_s: float) -> None:
+        """The estimate errs upward, since every lab waits for one that sends too slowly.
+
+        TCP's slow start loses segments before the link is full, so a first limit takes longer.
+        """
+        segment_bytes = counts.data_bytes / counts.data_segment_count
+        self._delivery_rates.append(counts.delivered_segment_count * segment_bytes / duration_s)
+        is_lossy = counts.repeated_bytes > MAX_LOSS * counts.data_bytes
+        self._lossy_count = (self._lossy_count + 1) * is_lossy
+        if self._lossy_count > MAX_LOSSY_SAMPLE_COUNT or self._growth > MAX_GROWTH:
+            self.bytes_per_s, self._growth = math.inf, MIN_GROWTH
+            self._lossy_count *= -1
+        elif self._lossy_count > 1 + (self.bytes_per_s == math.inf):
+            rates = list(self._delivery_rates)
+            rate = max(min(rates[-2:]), sorted(rates)[len(rates) * 3 // 4])
+            self.bytes_per_s = BACKOFF_RATIO * rate or math.inf
             self._growth = MIN_GROWTH
-        elif was_paced:
-            self.bytes_per_s *= 1 + self._growth if self._growth < MAX_GROWTH else math.inf
-            self._growth = min(MAX_GROWTH, self._growth * GROWTH_RATIO)
-        self._losses.append(loss)
+        elif not is_lossy:
+            self.bytes_per_s *= 1 + self._growth
+            if counts.data_bytes > FULL_USAGE * self.bytes_per_s * duration_s:
+                self._growth *= GROWTH_RATIO
 
 
-class Flow:
-    """One writer's credit. `resume` runs on the event thread after each grant."""
-
-    def __init__(
-        self,
-        uplink: "Uplink",
-        resume: Callable[[], None],
-        get_step: Callable[[], int | None] = lambda: None,
-    ) -> None:
-        self.resume, self.get_step = resume, get_step
-        self.granted_bytes = self._used_bytes = 0
-        self.is_waiting = False
-        self._uplink, self._loop = uplink, asyncio.get_running_loop()
-
-    def request_credit(self) -> int:
-        """For the writer's thread. Return the bytes that it may send, or 0 until `resume`."""
-        if self._uplink.bytes_per_s == math.inf:
-            return sys.maxsize
-        credit = max(0, self.granted_bytes - self._used_bytes)
-        if not (credit or self.is_waiting):
-            self.is_waiting = True
-            self._loop.call_soon_threadsafe(self._uplink.add_request, self)
-        return credit
-
-    def use_credit(self, byte_count: int) -> None:
-        """Later grants repay what exceeds the credit."""
-        if self._uplink.bytes_per_s < math.inf:
-            self._used_bytes += byte_count
+@dataclass
+class _Flow:
+    is_paced: bool
+    counts: SentCounts
+    max_bytes_per_s: float = math.inf
+    usage: float = 1.0
+    """The share of that rate which it uses while it has a backlog. A slow receiver lowers it."""
 
 
 class Uplink:
-    """All methods are for the event thread."""
-
-    def __init__(self, max_bytes_per_s: float = math.inf) -> None:
-        self.max_bytes_per_s = self.bytes_per_s = max_bytes_per_s
+    def __init__(self) -> None:
+        self.max_bytes_per_s = math.inf
         self.capacity = CapacityEstimate()
-        self._counts: dict[socket.socket, SentCounts] = {}
+        self._flows: dict[socket.socket, _Flow] = {}
         self._sample, self._sample_s = SentCounts(), 0.0
-        self._sampled_at = self._refilled_at = self._tokens = self._overhead_bytes_per_s = 0.0
-        self._granted_bytes, self._was_paced = 0, False
-        self._requests: dict[Flow, float] = {}
-        """Since when each flow has waited."""
-        self._grant_timer: asyncio.TimerHandle | None = None
+        self._ticked_at = self._excess_bytes = 0.0
 
-    def add_socket(self, connection: socket.socket) -> None:
+    def set_limit(self, megabits_per_s: float | None) -> None:
+        self.max_bytes_per_s = (megabits_per_s or math.inf) * 1e6 / 8
+
+    def add_socket(self, connection: socket.socket, is_paced: bool) -> None:
         """Count what `connection` sends, until it is closed."""
-        if not self._counts:
-            self._loop = asyncio.get_running_loop()
-            self._sampled_at = self._loop.time()
-            self._loop.call_later(SAMPLE_INTERVAL_S, self._sample_sockets)
-        self._counts[connection] = count_sent_bytes(connection)
+        if not self._flows:
+            self._ticked_at = asyncio.get_running_loop().time()
+            asyncio.get_running_loop().call_later(PACED_INTERVAL_S, self._handle_tick)
+        self._flows[connection] = _Flow(is_paced, count_sent_bytes(connection))
+        self._divide_rate()
 
-    def add_request(self, flow: Flow) -> None:
-        self._requests[flow] = self._loop.time()
-        if not self._grant_timer:
-            self._grant_requests()
-
-    def _grant_requests(self) -> None:
-        """The flows of the earliest step take turns, with those that have no step."""
-        now, rate, self._grant_timer = self._loop.time(), self.bytes_per_s, None
-        max_tokens = max(MIN_BUCKET_BYTES, rate * BUCKET_S)
-        added = math.inf if rate == math.inf else rate * (now - self._refilled_at)
-        self._tokens, self._refilled_at = min(max_tokens, self._tokens + added), now
-        steps = {flow: flow.get_step() for flow in self._requests}
-        first_step = min(filter(None, steps.values()), default=0)
-        flows = sorted(
-            steps,
-            key=lambda f: (steps[f] or 0) > first_step and now < self._requests[f] + MAX_WAIT_S,
-        )
-        for flow in flows:
-            if self._tokens <= 0:
-                self._was_paced = True
-                delay_s = max(GRANT_INTERVAL_S, -self._tokens / rate)
-                self._grant_timer = self._loop.call_later(delay_s, self._grant_requests)
-                return
-            byte_count = int(min(MAX_GRANT_BYTES, max_tokens / min(4, len(flows))))
-            self._tokens -= byte_count
-            self._granted_bytes += byte_count
-            del self._requests[flow]
-            flow.granted_bytes += byte_count
-            flow.is_waiting = False
-            flow.resume()
-
-    def _sample_sockets(self) -> None:
-        previous, now = self._counts, self._loop.time()
-        self._counts = {s: count_sent_bytes(s) for s in previous if s.fileno() >= 0}
-        if not self._counts:
+    def _handle_tick(self) -> None:
+        self._flows = {s: flow for s, flow in self._flows.items() if s.fileno() >= 0}
+        if not self._flows:
             return
-        self._loop.call_later(SAMPLE_INTERVAL_S, self._sample_sockets)
-        elapsed_s, self._sampled_at = now - self._sampled_at, now
-        added = SentCounts(
-            *(sum(c[i] - previous[s][i] for s, c in self._counts.items()) for i in range(4))
-        )
-        overhead_rate = (added.get_wire_bytes() - self._granted_bytes) / elapsed_s
-        self._overhead_bytes_per_s += (overhead_rate - self._overhead_bytes_per_s) / 4
-        self._granted_bytes = 0
-        self._sample = SentCounts(*map(sum, zip(self._sample, added, strict=True)))
-        self._sample_s += elapsed_s
-        if self._sample.data_segment_count >= MIN_SAMPLE_SEGMENTS:
-            self.capacity.add_sample(self._sample, self._sample_s, self._was_paced)
-            self._sample, self._sample_s, self._was_paced = SentCounts(), 0.0, False
+        loop = asyncio.get_running_loop()
+        elapsed_s, self._ticked_at = max(1e-3, loop.time() - self._ticked_at), loop.time()
+        added = self._sample_flows(elapsed_s)
+        if any(flow.counts.unsent_bytes for flow in self._flows.values()):
+            self._sample = SentCounts(*map(sum, zip(self._sample, added, strict=True)))
+            self._sample_s += elapsed_s
+        if self._sample_s >= SAMPLE_S and self._sample.data_segment_count >= MIN_SAMPLE_SEGMENTS:
+            self.capacity.add_sample(self._sample, self._sample_s)
+            self._sample, self._sample_s = SentCounts(), 0.0
         limit = self.max_bytes_per_s
-        limit = max(MIN_PAYLOAD_SHARE * limit, limit - max(0.0, self._overhead_bytes_per_s))
-        self.bytes_per_s = min(limit, self.capacity.bytes_per_s)
+        excess_bytes = max(0.0, self._excess_bytes + added.get_wire_bytes() - limit * elapsed_s)
+        self._excess_bytes = min(excess_bytes, limit * REPAYMENT_S)
+        self._divide_rate()
+        is_paced = min(limit, self.capacity.bytes_per_s) < math.inf
+        loop.call_later(PACED_INTERVAL_S if is_paced else SAMPLE_S, self._handle_tick)
+
+    def _sample_flows(self, elapsed_s: float) -> SentCounts:
+        """Return what all flows have sent since the last call."""
+        changes = []
+        for connection, flow in self._flows.items():
+            previous, flow.counts = flow.counts, count_sent_bytes(connection)
+            if flow.counts != previous:
+                changes.append([a - b for a, b in zip(flow.counts, previous, strict=True)])
+            if previous.unsent_bytes and flow.counts.unsent_bytes:
+                rate = (flow.counts.data_bytes - previous.data_bytes) / elapsed_s
+                usage = rate / flow.max_bytes_per_s if flow.max_bytes_per_s < math.inf else 1.0
+                flow.usage += USAGE_WEIGHT * (usage - flow.usage)
+        return SentCounts(*map(sum, zip(*changes, strict=True)))
+
+    def _divide_rate(self) -> None:
+        """All flows with a backlog get one maximum, at which their rates add up to the total."""
+        limit = self.max_bytes_per_s
+        limit = max(MIN_LIMIT_SHARE * limit, limit - self._excess_bytes / REPAYMENT_S)
+        rate = min(limit, self.capacity.bytes_per_s)
+        flows = {s: flow for s, flow in self._flows.items() if flow.is_paced}
+        usages = (f.usage for f in flows.values() if f.counts.unsent_bytes)
+        busy_count = max(1.0, sum(min(1.0, usage / FULL_USAGE) for usage in usages))
+        idle_count = max(busy_count, min(IDLE_FLOW_COUNT, len(flows)))
+        for connection, flow in flows.items():
+            max_rate = rate / (busy_count if flow.counts.unsent_bytes else idle_count)
+            if max_rate != flow.max_bytes_per_s:
+                flow.max_bytes_per_s = max_rate
+                limit_pacing_rate(connection, max_rate)

@@ -24,6 +24,10 @@ RELAYS_PER_LINK = 4
 """Both ends of a missing link register with this many members that have direct links to both."""
 
 
+def get_bulk_stream_count(member_count: int) -> int:
+    return min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / max(1, member_count - 1)))
+
+
 class MemberRouter:
     """Dials a second route beside the present one. The link that opens replaces the other."""
 
@@ -45,8 +49,7 @@ class MemberRouter:
         self._relays.is_relay_needed = self._is_relay_needed
 
     def connect_member(self, member: Member, is_relayed: bool = False) -> Link:
-        other_count = max(1, len(self._node.membership.names) - 1)
-        stream_count = min(MAX_BULK_STREAM_COUNT, math.ceil(TOTAL_BULK_STREAM_COUNT / other_count))
+        stream_count = get_bulk_stream_count(len(self._node.membership.names))
         arguments = self._protocol, self._node.links, stream_count
         if is_relayed or not member.address:
             return self._relays.connect(member.name, *arguments)
