@@ -170,6 +170,7 @@ class Peer:
         network = self._network = MemberNetwork(
             opened.credential, opened.directory, opened.config.relays, opened.config.hole_punching
         )
+        network.transport.uplink.set_limit(opened.config.limits.upload_mbit)
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
         self._guests.reload_invitations()
