@@ -49,6 +49,7 @@ TERMINATION_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 2.0
 HAND_OFF_TIMEOUT_S = 2.0
 RUN_FINISHED = WorkerExit("exited", "the run has finished")
+POOL_IDLE = WorkerExit("exited", "the pool has had no shard for the idle timeout")
 _HOST_PLAN_TIMEOUT_S = 1.0
 """The plan follows the opening of the link, and decides the workers' role."""
 _ROLES_BESIDE_CACHES = {"": MAPPING_ROLE, AGGREGATOR_ROLE: REDUCER_ROLE}
@@ -69,6 +70,7 @@ class PilotSettings:
     """`Pilot.run` returns once every worker has failed for this long."""
     waits_for_peer: bool
     """Whether the time in which the peer is unreachable is exempt from `failure_timeout_s`."""
+    idle_timeout_s: float = math.inf
 
 
 class Pilot:
@@ -336,6 +338,9 @@ class Pilot:
             if client.is_run_finished:
                 logger.info(RUN_FINISHED.detail)
                 return RUN_FINISHED
+            if client.idle_s >= self._settings.idle_timeout_s:
+                return POOL_IDLE
+            client.idle_s += POLL_INTERVAL_S
             client.restore_link()
             close_reason = client.failed_link.close_reason if client.failed_link else None
             self._is_revoked = (close_reason or "").endswith(REVOKED_REASON)
