@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import re
+import socket
 import ssl
 from collections.abc import Iterable, Sequence, Sized
 from pathlib import Path
@@ -176,8 +177,17 @@ def get_listen_address(advertised_address: str) -> str:
     """Bind every interface, because a forwarder may own the address; but keep loopback local."""
     check_dialable_address(advertised_address)
     host, port = parse_address(advertised_address)
-    wildcard_host = "::" if ":" in host else "0.0.0.0"
-    return format_address(host if is_loopback_host(host) else wildcard_host, port)
+    if is_loopback_host(host):
+        return format_address(host, port)
+    return format_address("::" if is_ipv6_only(host) else "0.0.0.0", port)
+
+
+def is_ipv6_only(host: str) -> bool:
+    """False for a name that this machine cannot resolve."""
+    try:
+        return all(item[0] == socket.AF_INET6 for item in socket.getaddrinfo(host, None))
+    except (OSError, UnicodeError):
+        return ":" in host
 
 
 def is_loopback_host(host: str) -> bool:
