@@ -31,3 +31,18 @@ def test_reserved_port_admits_a_server_but_no_other_mesh(tmp_path, monkeypatch):
             LocalMesh(run, tmp_path / "second", settings)
     finally:
         mesh.__exit__()
+
+
+def test_mesh_resumes_while_other_processes_listen_on_its_ports(tmp_path):
+    run, settings = create_run(tmp_path), MeshSettings(worker_counts=[1, 0, 0])
+    mesh = LocalMesh(run, tmp_path / "mesh", settings)
+    mesh.__exit__()
+    addresses = [load_peer_config(peer.directory).listen for peer in mesh.peers]
+    first, second, third = map(parse_address, addresses)
+    with socket.create_server(first), socket.create_server(second):
+        with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+            mesh.wait_for_step()
+        with socket.create_server(third), pytest.raises(InputError, match="one of these ports"):
+            LocalMesh(run, tmp_path / "mesh", settings)
+    LocalMesh(run, tmp_path / "mesh", settings).__exit__()
+    assert [load_peer_config(peer.directory).listen for peer in mesh.peers] == addresses

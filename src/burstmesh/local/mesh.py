@@ -21,7 +21,7 @@ from burstmesh.config.amendments import find_dropped_streams, list_added_streams
 from burstmesh.config.fingerprint import describe_differences, get_config_fields
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import format_run_config, load_run_config
-from burstmesh.config.members import format_address
+from burstmesh.config.members import MEMBERS_FILE_NAME, format_address, load_members, parse_address
 from burstmesh.config.peer import (
     PeerConfig,
     StorageConfig,
@@ -51,6 +51,7 @@ from burstmesh.errors import InputError
 from burstmesh.launch.custom_workers import check_local_workers
 from burstmesh.local.approval import check_list_is_confirmed
 from burstmesh.monitoring.status import PeerStatus, fetch_status
+from burstmesh.net.sockets import open_listener
 from burstmesh.parent_death import set_parent_death_signal
 from burstmesh.peer.budget import LOCAL_MESH_VARIABLE
 from burstmesh.peer.control.client import submit_approval
@@ -245,6 +246,7 @@ class LocalMesh:
         if count_peer_directories(self.directory):
             self._check_resumption()
             self._approve_amendments()
+            self._replace_occupied_ports()
         else:
             hosts = self.settings.peer_hosts or ["127.0.0.1"] * len(self.peers)
             configs = [
@@ -268,6 +270,26 @@ class LocalMesh:
             raise InputError(
                 f"{self.directory} holds another run: {differences}. "
                 "Choose another --dir, or change the run with [[amendments]]."
+            )
+
+    def _replace_occupied_ports(self) -> None:
+        """Addresses are committed. A peer on another port only dials out, or uses a relay."""
+        members = load_members(self.peers[0].directory / MEMBERS_FILE_NAME)
+        addresses, occupied = {member.name: member.address for member in members}, []
+        for index, peer in enumerate(self.peers):
+            config, address = load_peer_config(peer.directory), addresses.get(peer.name)
+            if not (address and config.listen) or self.settings.get_peer_prefix(index):
+                continue
+            host, port = parse_address(config.listen)[0], parse_address(address)[1]
+            if not _is_free(listen := format_address(host, port)):
+                listen = format_address(host, self._reserve_port())
+                occupied.append(address)
+            content = format_peer_config(replace(config, listen=listen)).encode()
+            replace_file(peer.directory / "peer.toml", content)
+        if len(occupied) == len(self.peers) > 1:
+            raise InputError(
+                f"other processes listen on {', '.join(occupied)}, and the peers need one of these "
+                "ports; end such a process, or resume on another machine"
             )
 
     def _approve_amendments(self) -> None:
@@ -315,6 +337,12 @@ class LocalMesh:
                 self._resources.push(sockets.pop_all())
                 return port
         raise InputError(f"cannot bind any port of 127.0.0.1 in the range {PORT_RANGE}")
+
+
+def _is_free(address: str) -> bool:
+    with contextlib.suppress(InputError), open_listener(address):
+        return True
+    return False
 
 
 def _check_effective_files(run: RunConfig, path: Path, committed: CommittedAmendments) -> None:
