@@ -1,5 +1,7 @@
 """How a running peer launches its workers, and what it tells them and pilots."""
 
+import logging
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -11,11 +13,13 @@ from burstmesh.config.members import (
 )
 from burstmesh.config.run import RunConfig
 from burstmesh.directory.fault_record_file import open_fault_records
+from burstmesh.launch.batch.launcher import BatchLauncher
+from burstmesh.launch.batch.pilot_job import PilotJobTemplate
 from burstmesh.launch.credential_renewer import CredentialRenewer
 from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.launch.launcher import Launcher, build_worker_environment
 from burstmesh.launch.local_launcher import create_launcher
-from burstmesh.launch.pilot_link import PilotServer
+from burstmesh.launch.pilot_link import PilotServer, ReceivingPaused, WorkersNeeded
 from burstmesh.memory import is_receiving_paused
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.connection import RemoteCertificate
@@ -29,18 +33,21 @@ from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
 from burstmesh.peer.core import PoolSetup
 from burstmesh.peer.opened_peer import OpenedPeer
-from burstmesh.peer.startup_checks import (
-    find_own_member,
-)
 from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
 from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.context import AUDIT_WORKER_PREFIX
+from burstmesh.pool.demand import MeshState
 from burstmesh.pool.pool import PeerCompute, Pool
 from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.shared_memory import LinuxSharedMemory
 from burstmesh.worker.canary import create_canary_function
+
+logger = logging.getLogger(__name__)
+
+JOB_CREDENTIAL_LIFETIME_S = 7 * 24 * 3600.0
+"""It must outlast the job's time in the queue."""
 
 
 class WorkerAccess:
@@ -59,6 +66,15 @@ class WorkerAccess:
         """Those of the credentials that this process has issued, until it admits all others."""
         self._pending_renewer: CredentialRenewer | None = None
         self._audit_launcher: Launcher | None = None
+        self.jobs: BatchLauncher | None = None
+        if self._launcher_config.submits_jobs:
+            identity = opened.credential.certificate + opened.stored.identity.fork_id
+            issue_token = partial(self._issue_token, lifetime_s=JOB_CREDENTIAL_LIFETIME_S)
+            self.jobs = BatchLauncher(
+                runtime, self._launcher_config, opened.directory, identity, issue_token
+            )
+        if warning := opened.config.describe_loopback_dial(self._get_worker_address()):
+            logger.warning("%s", warning)
         transport.is_worker_deferred = self._is_worker_deferred
 
     def admit_earlier_credentials(self) -> None:
@@ -74,7 +90,9 @@ class WorkerAccess:
         return PoolSetup(
             pool_config,
             opened.memory_plan,
-            create_launcher(
+            None
+            if self.jobs
+            else create_launcher(
                 runtime, self._launcher_config, self._create_environment, pool_config.workers
             ),
             LinuxSharedMemory(),
@@ -96,15 +114,27 @@ class WorkerAccess:
         if (config := self._launcher_config).credential_file:
             self._pending_renewer = CredentialRenewer(config, self._opened.credential)
 
-    def update_pilots(self, node: MeshNode, pool: Pool) -> None:
+    def update_pilots(self, node: MeshNode, pool: Pool, mesh: MeshState) -> None:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
         pool.manager.is_run_finished = node.completion.is_confirmed
         self.release_pilots(node)
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
-        self.pilots.announce_host_plan(create_host_plan(*fields))
+        self.pilots.announce_host_plan(plan := create_host_plan(*fields))
         if is_receiving_paused():
-            self.pilots.announce_pause()
+            self.pilots.send_message(ReceivingPaused())
+        if pool.update_demand(mesh):
+            self.pilots.send_message(WorkersNeeded())
+        if self.jobs:
+            config, workers = pool.context.config, pool.manager.ready
+            address, generation = self._get_worker_address(), self._transport.revocations.generation
+            self.jobs.update_jobs(
+                pool.manager.launches.desired_count,
+                config.workers,
+                Counter(w.link.remote.name for w in workers if not w.registration.is_aggregator),
+                PilotJobTemplate(self._launcher_config, address, config.idle_timeout_s, plan),
+                generation,
+            )
 
     def release_pilots(self, node: MeshNode) -> None:
         """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
@@ -122,26 +152,33 @@ class WorkerAccess:
     def _prepare_audit_launcher(self) -> Launcher:
         self._opened.budget.reserve_audit_worker()
         if not self._audit_launcher:
-            config = replace(self._launcher_config, kind="local", command=None, function=None)
+            remote_keys = {"command": None, "function": None, "program": None, "submit_options": ()}
+            config = replace(self._launcher_config, kind="local", **remote_keys)
             self._audit_launcher = create_launcher(self._runtime, config, self._create_environment)
         assert self._audit_launcher
         return self._audit_launcher
 
     def _create_environment(self, worker_id: str) -> dict[str, str]:
-        opened, address = self._opened, self._local_address
-        launcher = opened.config.launcher
         is_audit_worker = worker_id.startswith(AUDIT_WORKER_PREFIX)
-        if launcher.kind != "local" and not is_audit_worker:
-            own_member = find_own_member(opened.directory, opened.credential, self.pinned_members)
-            address = own_member.address or address
-        if not is_audit_worker:
-            address = launcher.peer_address or address
+        address = self._local_address if is_audit_worker else self._get_worker_address()
+        return build_worker_environment(address, self._issue_token(worker_id), worker_id)
+
+    def _get_worker_address(self) -> str:
+        """A removed member has no advertised address."""
+        certificate = self._opened.credential.certificate
+        addresses = (m.address for m in self.pinned_members if m.has_certificate(certificate))
+        return self._opened.config.get_worker_address(next(addresses, None), self._local_address)
+
+    def _issue_token(self, name: str, lifetime_s: float | None = None) -> str:
+        """With `lifetime_s`, the credential is renewed while it is in use."""
         token = issue_worker_token(
-            opened.credential,
-            worker_id,
-            generation=self._transport.revocations.generation,
-            fork_id=opened.stored.identity.fork_id,
+            self._opened.credential,
+            name,
+            lifetime_s,
+            self._transport.revocations.generation,
+            is_renewable=bool(lifetime_s),
+            fork_id=self._opened.stored.identity.fork_id,
         )
         if self._own_digests is not None:
             self._own_digests.add(get_credential_digest(parse_token(token).certificate))
-        return build_worker_environment(address, token, worker_id)
+        return token
