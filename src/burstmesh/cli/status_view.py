@@ -103,6 +103,12 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
     if pace := status.pace:
         rows |= {"Latency": format_latency(pace), "Pace set by": f"{pace.limit}: {pace.reason}"}
     rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
+    if status.is_pool_idle:
+        rows["Workers"] += "; released after pool.idle_timeout_s without a shard"
+    if jobs := status.jobs:
+        rows["Jobs"] = f"{jobs.running_count:,} running, {jobs.queued_count:,} queued"
+        rows["Jobs"] += f" ({jobs.queue_reason})" if jobs.queue_reason else ""
+        rows["Jobs"] += f"; backing off after: {jobs.error}" if jobs.error else ""
     if error := pool.get("audit_worker_error"):
         rows["Audits"] = f"the only host confirms its own results; no audit worker: {error}"
     rows["Pool events"] = _format_counts(

@@ -70,6 +70,7 @@ class _StatusCollector:
             ("latency_seconds", "From weights to commit", "phase", pace and pace.latency_seconds),
             ("pace_limit", "What sets the step time", "limit", pace and {pace.limit: 1}),
             ("workers", "The workers of this pool", "state", pool["workers"]),
+            ("desired_workers", "The workers that this pool has use for", status.desired_workers),
             ("member_up", "Reachability", "member", {m.name: m.is_reachable for m in members}),
             ("member_voting", "Up and voting", "member", {m.name: m.is_voting for m in members}),
             ("member_step", "The reported step", "member", {m.name: m.step for m in members}),

@@ -11,6 +11,7 @@ import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
+from burstmesh.launch.batch.launcher import BatchLauncher
 from burstmesh.memory import was_receiving_paused
 from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
 from burstmesh.mesh.node import MeshNode
@@ -37,6 +38,7 @@ from burstmesh.monitoring.step_metrics import (
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
 from burstmesh.monitoring.work_ledger import WorkLedger
 from burstmesh.net.transport import Transport
+from burstmesh.pool.demand import MeshState
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Link
 from burstmesh.storage.log_entries import LogEntry
@@ -64,6 +66,7 @@ class Monitor:
         expects_workers: bool,
     ) -> None:
         self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
+        self.jobs: BatchLauncher | None = None
         self.punch_errors: dict[str, str] = {}
         self.relay_errors: Mapping[str, str] = {}
         self.divergence: str | None = None
@@ -232,11 +235,26 @@ class Monitor:
             ],
             approvals=_get_approval_status(node, self.get_upgrade_offers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
+            desired_workers=self._pool.manager.launches.desired_count,
+            is_pool_idle=self._pool.manager.launches.demand.is_idle,
+            jobs=self.jobs.get_status() if self.jobs else None,
             relay_errors=dict(self.relay_errors),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
             received_bytes=received_bytes,
             metrics_url=self._metrics_url,
+        )
+
+    def get_mesh_state(self) -> MeshState:
+        node, peers = self._node, self._node.get_peers().values()
+        # A member can compute a change of members again without a majority.
+        is_recomputing = node.membership.is_outdated and node.contribution.is_computing
+        is_impaired = node.disk.error or was_receiving_paused() or node.catch_up.download
+        is_blocked = (self._is_blocked() and not is_recomputing) or node.is_finished or is_impaired
+        return MeshState(
+            node.replica.head.step,
+            bool(is_blocked) or not node.contribution.can_compute,
+            any(peer.pool.capacity.worker_count for peer in peers),
         )
 
     def _get_state(self) -> RunState:
@@ -331,6 +349,7 @@ class Monitor:
         self._work_ledger.sample_workers(peers, now)
         self._core_ledger.sample_usage(peers, time.time())
         has_work = node.consensus.is_member and not node.is_finished
+        has_work = has_work and not self._pool.manager.launches.demand.is_idle
         has_work = has_work and not was_receiving_paused()  # No worker can register meanwhile.
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
 

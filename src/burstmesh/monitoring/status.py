@@ -12,6 +12,7 @@ import msgspec
 from burstmesh.config.approvals import ApprovalSequences
 from burstmesh.directory.sockets import connect_socket, read_held_socket, serve_socket
 from burstmesh.errors import InputError
+from burstmesh.launch.batch.launcher import JobStatus
 from burstmesh.mesh.messages import UpgradeOffer
 from burstmesh.monitoring.link_meter import LinkStatus
 from burstmesh.monitoring.pace import Pace
@@ -141,6 +142,10 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     members: list[MemberStatus]
     approvals: ApprovalStatus = msgspec.field(default_factory=ApprovalStatus)
     pool: dict[str, Any]
+    desired_workers: int = 0
+    is_pool_idle: bool = False
+    """The pool has released its workers after `pool.idle_timeout_s`."""
+    jobs: JobStatus | None = None
     refusals: dict[str, str]
     relay_errors: dict[str, str] = {}
     """Why this peer is not registered with a relay that it needs."""

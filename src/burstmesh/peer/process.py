@@ -119,6 +119,7 @@ class Peer:
             run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id + founders_id
             upgrader = Upgrader(runtime, node, opened.own_member, run_id)
             self._monitor.get_upgrade_offers = upgrader.get_offers
+            self._monitor.jobs = self._workers.jobs
             self._monitor.relay_errors = network.relays.errors
             self._monitor.punch_errors = network.puncher.errors
             transport.create_note = upgrader.create_note
@@ -140,7 +141,7 @@ class Peer:
                     self._reload_decisions()
                     if not control.lock.locked():
                         self._revocations.save_merged_file(decisions.write_file)
-                    self._workers.update_pilots(node, pool)
+                    self._workers.update_pilots(node, pool, self._monitor.get_mesh_state())
                     if node.retention.is_idle and opened.budget.poll_disk_shortage():
                         node.retention.free_space()
                     opened.state_cache.renew_expiry()
@@ -160,6 +161,8 @@ class Peer:
             self._workers.release_pilots(node)
             pool.close()
             network.close()
+            if self._workers.jobs:
+                self._workers.jobs.close()
             logger.info("%s stops after step %d", config.name, stored.store.log.head.step)
 
     def list_other_kept_steps(self) -> list[int]:

@@ -22,6 +22,7 @@ from burstmesh.pool.audits.deliveries import DeliveryLog
 from burstmesh.pool.audits.local_worker import PrepareLauncher
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import PoolContext
+from burstmesh.pool.demand import MeshState
 from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS
@@ -247,6 +248,21 @@ class Pool:
         self.manager.launches.set_active(is_active)
         self.manager.audit_launches.set_active(is_active)
 
+    def update_demand(self, mesh: MeshState) -> bool:
+        """Release or launch workers, and return the result of `WorkerDemand.update_state`."""
+        manager, launches = self.manager, self.manager.launches
+        has_shards, previous_count = (
+            any(s.scheduler.assignments for s in self.steps),
+            launches.desired_count,
+        )
+        has_workers = any(not w.registration.is_aggregator for w in manager.ready)
+        is_needed = launches.demand.update_state(mesh, has_shards, has_workers)
+        if launches.desired_count != previous_count:
+            launches.release_workers()
+        if launches.demand.is_idle:
+            manager.audit_launches.cancel_request()
+        return is_needed
+
     def close(self) -> None:
         self._is_closed = True
         self.reconciler.close()
@@ -345,7 +361,7 @@ class Pool:
         self._publisher.close_generation(step.generation)
         self.context.counters.update(step.get_traffic())
         if step.shard_count or step.generation >= self.reconciler.preload_generation:
-            self.manager.launches.add_demand(step.shard_count)
+            self.manager.launches.add_demand(step.shard_count, len(self.manager.list_computing()))
 
     def _handle_step_change(self) -> None:
         self.context.open_generations = tuple(s.generation for s in self.steps if s.is_open)
