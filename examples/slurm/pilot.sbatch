@@ -1,6 +1,7 @@
 #!/bin/sh
-# A pilot job: one worker for each allocated CPU. It requeues itself until the run has finished,
-# its credential is revoked or has expired, or you cancel it.
+# A pilot job of eight workers, for a peer that cannot run sbatch itself (see batch.toml). It
+# requeues itself until the run has finished, its credential is revoked or has expired, or you
+# cancel it.
 #
 #   burstmesh credential PEER_DIR --output ~/burstmesh-credential
 #   sbatch --array=1-25 pilot.sbatch peer.example.org:7300 ~/burstmesh-credential
@@ -9,7 +10,7 @@
 #SBATCH --cpus-per-task=8
 # Eight workers and two aggregators at 2 GiB each, and the two processes that supervise them.
 # The workers share their weights, which leaves room for two weight caches at 355M parameters.
-#SBATCH --mem-per-cpu=2590M
+#SBATCH --mem=20720M
 #SBATCH --time=12:00:00
 # --requeue covers preemption and node failures, but not the time limit. USR1 announces that.
 #SBATCH --requeue
@@ -23,8 +24,15 @@ job_id=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_
 trap 'scontrol requeue "$job_id"' USR1
 trap 'kill "$pilot_id" 2>/dev/null; wait; exit' TERM
 
-burstmesh worker --peer "$1" --credential-file "$2" --failure-timeout 600 --finished-status 3 \
-    --workers "$SLURM_CPUS_PER_TASK" --worker-memory 2GiB &
+# One worker for each CPU, as far as the memory holds their caps. Under MaxMemPerCPU, Slurm adds
+# CPUs to a job, but no memory.
+memory_mib=${SLURM_MEM_PER_NODE:-$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))}
+worker_count=$((memory_mib / 2048 - 2))
+[ "$worker_count" -gt 0 ] || worker_count=1
+[ "$worker_count" -le "${SLURM_CPUS_PER_TASK:-1}" ] || worker_count=${SLURM_CPUS_PER_TASK:-1}
+
+burstmesh worker --peer "$1" --credential-file "$2" --workers "$worker_count" \
+    --worker-memory 2GiB --idle-timeout 600 --failure-timeout 600 --finished-status 3 &
 pilot_id=$!
 
 # USR1 interrupts `wait`, with status 138.
@@ -39,7 +47,7 @@ case $status in
     exit 0 ;;
 0 | 143) # SIGTERM has reached the pilot first.
     exit 0 ;;
-*) # The peer is down, or this node is faulty. Free the allocation, and try again later.
+*) # The run is stalled (75), or this node is faulty. Free the allocation, and try again later.
     scontrol requeue "$job_id"
     scontrol update JobId="$job_id" StartTime=now+15minutes ;;
 esac

@@ -1,6 +1,6 @@
 import pytest
 
-from burstmesh.launch.environment import filter_environment
+from burstmesh.launch.environment import describe_job_overrun, filter_environment
 
 
 def test_command_inherits_the_settings_of_its_client():
@@ -41,3 +41,18 @@ def test_host_name_reaches_only_local_workers():
     environment = {"BURSTMESH_HOST": "login"}
     assert filter_environment(environment, is_command=False) == environment
     assert filter_environment(environment, is_command=True) == {}
+
+
+def test_command_inherits_the_cluster_but_not_the_job_of_its_peer():
+    settings = dict.fromkeys(["SLURM_CONF", "SLURM_PARTITION", "SBATCH_ACCOUNT", "PATH"], "x")
+    job = dict.fromkeys(["SLURM_JOB_ID", "SLURM_MEM_PER_NODE", "SLURM_CPU_BIND", "TMPDIR"], "1")
+    assert filter_environment(settings | job, is_command=True) == settings
+    passed = settings | job | {"BURSTMESH_PASS_ENVIRONMENT": "SLURM_*,TMPDIR"}
+    assert filter_environment(passed, is_command=True) == passed
+
+
+def test_caps_are_compared_with_the_memory_of_the_job():
+    job = {"SLURM_MEM_PER_CPU": "2000", "SLURM_CPUS_ON_NODE": "4"}
+    assert "only 8000MiB" in describe_job_overrun(job, 4, 2 << 30)
+    assert describe_job_overrun(job, 3, 2 << 30) is None
+    assert describe_job_overrun({}, 99, 2 << 30) is None

@@ -74,7 +74,9 @@ def test_peer_tells_its_pilots_only_of_a_pause(monkeypatch):
             worker_access, "is_receiving_paused", Mock(side_effect=[False, True, True])
         )
         for _ in range(3):
-            worker_access.WorkerAccess.update_pilots(Mock(pilots=server), Mock(), Mock())
+            worker_access.WorkerAccess.update_pilots(
+                Mock(pilots=server, jobs=None), Mock(), Mock(), Mock()
+            )
         server.announce_finished_run()
         await wait_until(lambda: client.is_run_finished)
         transport.close()

@@ -1,5 +1,6 @@
 """What the `worker` and `aggregator` commands share: their options, and running a pilot."""
 
+import math
 import os
 import sys
 from pathlib import Path
@@ -12,6 +13,8 @@ from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.members import parse_address
 
 DEFAULT_FAILURE_TIMEOUT_S = 600
+IDLE_STATUS = 75
+"""EX_TEMPFAIL of sysexits.h."""
 
 PeerOption = Annotated[
     str, typer.Option(metavar="HOST:PORT", envvar="BURSTMESH_PEER", help="The peer to dial.")
@@ -29,6 +32,15 @@ FailureTimeoutOption = Annotated[
         min=0,
         help="Exit once all workers have failed for this many seconds. "
         f"Default: {DEFAULT_FAILURE_TIMEOUT_S}, not counting outages of the peer.",
+    ),
+]
+IdleTimeoutOption = Annotated[
+    float | None,
+    typer.Option(
+        min=1,
+        metavar="SECONDS",
+        help=f"Exit with status {IDLE_STATUS} once the pool has had no shard for this long, as in "
+        "a stall or an outage of the peer.",
     ),
 ]
 FinishedStatusOption = Annotated[
@@ -49,14 +61,16 @@ def run_pilot(
     has_aggregator: bool,
     adds_aggregators: bool = False,
     failure_timeout_s: float | None,
+    idle_timeout_s: float | None,
     finished_status: int,
     faults: str,
     event_log: Path | None,
 ) -> None:
     # The frame parser imports NumPy, which would start a thread for each core.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    from burstmesh.launch.environment import describe_job_overrun
     from burstmesh.launch.launcher import EXIT_STATUSES
-    from burstmesh.launch.pilot import RUN_FINISHED, Pilot, PilotSettings
+    from burstmesh.launch.pilot import POOL_IDLE, RUN_FINISHED, Pilot, PilotSettings
     from burstmesh.launch.pilot_credential import PilotCredential
     from burstmesh.net.runtime import run_process
 
@@ -82,8 +96,12 @@ def run_pilot(
         adds_aggregators=adds_aggregators,
         failure_timeout_s=DEFAULT_FAILURE_TIMEOUT_S if waits_for_peer else failure_timeout_s or 0,
         waits_for_peer=waits_for_peer,
+        idle_timeout_s=idle_timeout_s or math.inf,
     )
     configure_logging()
+    process_count = worker_count + has_aggregator
+    if warning := describe_job_overrun(os.environ, process_count, config.memory_cap_bytes):
+        print(f"warning: {warning}; lower --workers or --worker-memory", file=sys.stderr)
     if worker_id and sys.stdout:
         # ssh forwards no signals, and a frozen worker does not notice that its link has closed.
         terminate_on_hangup(sys.stdout.fileno())
@@ -92,4 +110,4 @@ def run_pilot(
         raise typer.Exit(finished_status)
     if reason:
         print(reason.detail, end="\n" if reason.detail else "", file=sys.stderr)
-        raise typer.Exit(EXIT_STATUSES.get(reason.kind, 1))
+        raise typer.Exit(IDLE_STATUS if reason == POOL_IDLE else EXIT_STATUSES.get(reason.kind, 1))

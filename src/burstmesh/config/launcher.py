@@ -1,6 +1,7 @@
 """The `[launcher]` table of peer.toml: how a peer starts its workers, and their resource caps."""
 
 import os
+import re
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -15,12 +16,22 @@ from burstmesh.errors import InputError
 Enforcement = Literal["auto", "cgroup", "rlimit", "address-space"]
 MIN_AGGREGATED_WORKERS = 4
 """A pilot with at least this many workers also runs an aggregator."""
+_WALLTIME = re.compile(r"(?:(\d{1,3})-)?(\d{1,4}):([0-5]\d):([0-5]\d)", re.ASCII)
+_SUBMIT_OPTIONS = {
+    "slurm": re.compile(r"(?!-[aJMtW]|--(array|clusters?|job-name|time|wait|wrap)(=|$))[^\0]+"),
+    "htcondor": re.compile(
+        r"(?!(queue|executable|arguments|batch_name|initialdir|allowed_job_duration)\b)"
+        r"\+?[\w.]+ *=[^\0\r\n]*(?<![\\\s])",
+        re.IGNORECASE,
+    ),
+}
+"""One option, other than those by which the launcher runs, finds and times its jobs."""
 
 
 class LauncherConfig(Section, frozen=True, kw_only=True):
-    kind: Literal["local", "command", "lambda", "external"] = "local"
-    """"local" starts child processes, "command" runs `command`, "lambda" invokes `function`, and
-    "external" starts nothing."""
+    kind: Literal["local", "command", "lambda", "slurm", "htcondor", "external"] = "local"
+    """"local" starts child processes, "command" runs `command`, "lambda" invokes `function`,
+    "slurm" and "htcondor" submit pilot jobs, and "external" starts nothing."""
     worker_memory: str = "2GiB"
     worker_cpus: Annotated[float, msgspec.Meta(ge=0.01, le=1024)] = 1.0
     """The CPU quota of one worker, in cores."""
@@ -33,6 +44,12 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
     """The argument template that runs one worker and exits when that worker does."""
     function: str | None = None
     """The name or ARN of the Lambda function that runs one worker."""
+    workers_per_job: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 8
+    walltime: str = "12:00:00"
+    submit_options: tuple[str, ...] = ()
+    """Further arguments of sbatch, or lines of an HTCondor submit file."""
+    program: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] | None = None
+    """The arguments that start `burstmesh` in a job. By default, the peer's own installation."""
     credential_file: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     """A file from `burstmesh credential` that the peer renews while it runs."""
     publish_command: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] | None = None
@@ -53,10 +70,36 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
             raise ValueError('`function` must be set if and only if `kind` is "lambda"')
         if self.publish_command and not self.credential_file:
             raise ValueError("`publish_command` requires `credential_file`")
+        self._check_job_keys()
         try:
             self.format_command("", "")
         except (LookupError, ValueError, AttributeError) as error:
             raise ValueError(f"`command` has an invalid placeholder: {error}") from error
+
+    def _check_job_keys(self) -> None:
+        if self.walltime_s < 60:
+            raise ValueError(
+                f"`walltime` is {self.walltime!r}: expected [DAYS-]HH:MM:SS, at least 00:01:00"
+            )
+        if (self.submit_options or self.program) and not self.submits_jobs:
+            raise ValueError('`submit_options` and `program` need `kind` "slurm" or "htcondor"')
+        for option in self.submit_options:
+            if not _SUBMIT_OPTIONS[self.kind].fullmatch(option):
+                raise ValueError(
+                    f"`submit_options` has {option!r}: expected one argument of sbatch or one line "
+                    "KEY = VALUE of HTCondor, which does not set the job's name, time, program, "
+                    "count or cluster"
+                )
+
+    @property
+    def submits_jobs(self) -> bool:
+        return self.kind in _SUBMIT_OPTIONS
+
+    @property
+    def walltime_s(self) -> int:
+        match = _WALLTIME.fullmatch(self.walltime)
+        days, hours, minutes, seconds = map(int, match.groups("0") if match else "0000")
+        return ((24 * days + hours) * 60 + minutes) * 60 + seconds
 
     def resolve_paths(self, directory: Path) -> "LauncherConfig":
         """Make `credential_file` and the commands' programs absolute."""
@@ -65,6 +108,7 @@ class LauncherConfig(Section, frozen=True, kw_only=True):
             self,
             # Braces in `directory` are no placeholders.
             command=_resolve_program(self.command, prefix.replace("{", "{{").replace("}", "}}")),
+            program=_resolve_program(self.program, prefix),
             publish_command=_resolve_program(self.publish_command, prefix),
             credential_file=self.credential_file and _join_path(prefix, self.credential_file),
         )

@@ -1,5 +1,6 @@
 """The peer config: one lab's own settings, which don't affect results."""
 
+import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +12,12 @@ from burstmesh.config.corpus_root import CorpusMove, find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
-from burstmesh.config.members import check_relay_addresses, parse_address
+from burstmesh.config.members import (
+    check_relay_addresses,
+    format_address,
+    is_loopback_host,
+    parse_address,
+)
 from burstmesh.config.model_code import use_model_code
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import DEFAULT_SOURCE_NAME, FilePatterns, PositiveInt, RunConfig, Section
@@ -34,7 +40,7 @@ _EXAMPLES = {
 """,
     "launcher": """
 # [launcher]
-# kind = "local"               # "external" if pilot jobs (`burstmesh worker`) supply the workers.
+# kind = "local"               # Or "slurm", "htcondor", or "external" for your own pilot jobs.
 # worker_memory = "2GiB"       # The cap of each worker.
 """,
     "metrics": """
@@ -96,7 +102,30 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     @property
     def needs_listen(self) -> bool:
         """A launch command may run its worker on this host, and is told the random port."""
-        return self.launcher.kind in ("external", "lambda")
+        return self.launcher.kind not in ("local", "command")
+
+    def get_worker_address(self, advertised_address: str | None, local_address: str) -> str:
+        """Return what launched workers dial. `local_address` reaches the peer from its machine."""
+        launcher = self.launcher
+        if launcher.kind == "local":
+            return launcher.peer_address or local_address
+        host, port = parse_address(self.listen or local_address)[0], parse_address(local_address)[1]
+        if launcher.submits_jobs and host in ("0.0.0.0", "::"):
+            local_address = format_address(socket.gethostname(), port)
+        return launcher.peer_address or advertised_address or local_address
+
+    def describe_loopback_dial(self, worker_address: str) -> str | None:
+        """Return a warning if workers on other hosts would dial their own machine."""
+        launcher = self.launcher
+        is_remote = launcher.kind not in ("local", "external") and not launcher.peer_address
+        host = parse_address(worker_address)[0]
+        is_local = is_loopback_host(host) or host in ("0.0.0.0", "::")
+        if not (is_remote and self.listen and is_local):
+            return None
+        return (
+            "launched workers dial a loopback address, which only this machine reaches; for other "
+            "hosts, set launcher.peer_address in peer.toml, and a `listen` that they reach"
+        )
 
 
 def suggest_peer_directory(path: Path) -> str:

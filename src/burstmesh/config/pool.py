@@ -12,6 +12,8 @@ Topology = Literal["auto", "direct", "relayed"]
 class PoolConfig(Section, frozen=True, kw_only=True):
     workers: Annotated[int, msgspec.Meta(ge=0)] = 4
     """The most workers that the peer launches. Workers started by others may join in addition."""
+    idle_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 600.0
+    """After this long without a shard, the peer ends its launches. `inf` keeps them."""
     topology: Topology = "auto"
     """Whether workers relay weights and sum gradients among themselves."""
     fan_in: Annotated[int, msgspec.Meta(ge=2)] | None = None

@@ -7,7 +7,6 @@ from pathlib import Path
 import uvloop
 
 from burstmesh.config.members import MEMBERS_FILE_NAME, load_members
-from burstmesh.config.peer import LISTEN_ADVICE
 from burstmesh.directory.copied_files import check_empty_files
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.sockets import PeerNotRunningError
@@ -38,8 +37,6 @@ def check_peer(
         is_running = True
     checks = MachineChecks(directory, worker_count, is_running)
     yield from checks.run_checks()
-    if not checks.config.listen and checks.config.launcher.kind != "local":
-        yield Finding("error" if checks.config.needs_listen else "warning", "ports", LISTEN_ADVICE)
     if not (is_running or is_founding(directory)):
         yield from _check_start(directory)
     try:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from burstmesh.config.members import (
     MEMBERS_FILE_NAME,
+    is_ipv6_only,
     is_loopback_host,
     load_members,
     parse_address,
@@ -27,8 +28,10 @@ from burstmesh.directory.amendments import (
 from burstmesh.directory.memory_budget import get_memory_limit_bytes
 from burstmesh.directory.startup import compute_identity_fields, open_stored_corpus
 from burstmesh.doctor.finding import Finding
+from burstmesh.doctor.launcher import check_launcher
 from burstmesh.errors import InputError
 from burstmesh.launch.caps import select_enforcement
+from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.model.engines import create_engine
 from burstmesh.net.sockets import open_listener
 from burstmesh.peer.budget import PeerBudget
@@ -41,6 +44,7 @@ from burstmesh.peer.startup_checks import (
 from burstmesh.planning.disk_use import predict_disk_use
 from burstmesh.storage.reader import DATA_DIRECTORY_NAME
 from burstmesh.training.sizes import estimate_gradient_bytes
+from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.worker.amended_plans import plan_step_memory
 from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
@@ -59,6 +63,7 @@ class MachineChecks:
         self.identity_fields: dict[str, str] | None = None
         """Set once the corpus and the model have passed their checks."""
         self._worker_count = config.pool.workers if worker_count is None else worker_count
+        self.config = replace(config, pool=replace(config.pool, workers=self._worker_count))
         self._local_count = self._worker_count if config.launcher.kind == "local" else 0
         self._corpus: Corpus | None = None
         self._spill_disk_bytes = 0
@@ -71,6 +76,7 @@ class MachineChecks:
             "memory": self._check_memory,
             "disk": self._check_disk,
             "ports": self._check_ports,
+            "launcher": self._check_launcher,
         }.items():
             try:
                 yield from check()
@@ -136,10 +142,7 @@ class MachineChecks:
 
     def _check_memory(self) -> Iterator[Finding]:
         launcher, limit_bytes = self.config.launcher, get_memory_limit_bytes()
-        # `_check_caps` reports a cap that is too small.
-        cap_bytes = max(launcher.memory_cap_bytes, get_smallest_cap(self.run, self.engine))
-        plan = plan_memory(self.run, self.engine, cap_bytes)
-        config = replace(self.config, pool=replace(self.config.pool, workers=self._worker_count))
+        config, plan = self.config, self._plan_memory()
         budget = PeerBudget(self.directory, config, self.run, self.engine, plan, len(self.members))
         memory, spilled_bytes = budget.sizing.memory, budget.sizing.spilled_bytes
         self._spill_disk_bytes = memory.get_spill_disk_bytes(budget.sizing.budget_bytes)
@@ -192,6 +195,14 @@ class MachineChecks:
                 "change it, unless a forwarder connects the two"
             )
             yield Finding("warning", "ports", text)
+        if listen and ":" not in parse_address(listen)[0]:
+            for dialled in filter(None, (address, self.config.launcher.peer_address)):
+                if is_ipv6_only(parse_address(dialled)[0]):
+                    text = (
+                        f"{dialled} has only an IPv6 address, but listen in peer.toml is {listen}; "
+                        f'set listen = "[::]:{parse_address(listen)[1]}"'
+                    )
+                    yield Finding("error", "ports", text)
         addresses = {"listen": listen, "metrics.listen": self.config.metrics.listen}
         with contextlib.ExitStack() as listeners:  # The peer holds both at once.
             for key, value in addresses.items():
@@ -201,6 +212,17 @@ class MachineChecks:
                         yield Finding("ok", "ports", f"{value} is free")
                     except InputError as error:
                         yield Finding("error", "ports", f"{error}; change {key} in peer.toml")
+
+    def _check_launcher(self) -> Iterator[Finding]:
+        plan = create_host_plan(self.run, 0, self.engine.layout, self._plan_memory())
+        return check_launcher(self.directory, self.config, self.own_member.address, plan)
+
+    def _plan_memory(self) -> MemoryPlan:
+        """`_check_caps` reports a cap that is too small."""
+        cap_bytes = self.config.launcher.memory_cap_bytes
+        return plan_memory(
+            self.run, self.engine, max(cap_bytes, get_smallest_cap(self.run, self.engine))
+        )
 
 
 def _is_listening_at(listen: str, address: str) -> bool:

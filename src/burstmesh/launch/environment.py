@@ -37,6 +37,18 @@ _COMMAND_PATTERNS = """
 """What the clients of ssh, batch systems, containers and clouds read. srun and sbatch copy it to
 other hosts, so a variable may name a file that holds a secret, but may not hold one."""
 
+_JOB_ID_VARIABLES = {"SLURM_JOB_ID", "SLURM_JOBID", "_CONDOR_JOB_AD"}
+_JOB_PATTERNS = """
+    SLURM_* SRUN_CPUS_PER_TASK SRUN_DEBUG TMPDIR
+    _CONDOR_ANCESTOR_* _CONDOR_*_AD _CONDOR_JOB_* _CONDOR_SCRATCH_DIR _CONDOR_SLOT* _CONDOR_CHIRP_*
+"""
+"""What describes the job in which the peer runs. With it, srun would start a step of that job."""
+_CLUSTER_PATTERNS = """
+    SLURM_CONF* SLURM_CLUSTERS SLURM_ACCOUNT SLURM_PARTITION SLURM_QOS SLURM_RESERVATION
+    SLURM_CONSTRAINT SLURM_TIMELIMIT SLURM_JWT
+"""
+"""The user's settings among those."""
+
 _SECRET_NAME = re.compile(r"(JWT|TOKEN|PASSWORD|PASSPHRASE|SECRET|_KEY|_PEM_DATA)$", re.IGNORECASE)
 _PROXY_NAME = re.compile(r"(HTTPS?|ALL)_PROXY$", re.IGNORECASE)
 _SCHEME = re.compile(r"^[\w+.-]+://")
@@ -47,11 +59,11 @@ def filter_environment(environment: Mapping[str, str], *, is_command: bool) -> d
     """Return the part of `environment` for a worker or, if `is_command`, a launch command."""
     patterns = (_WORKER_PATTERNS + (_COMMAND_PATTERNS if is_command else _LOCAL_PATTERNS)).split()
     passed_names = parse_passed_names(environment)
-    inherited = {}
+    inherited, is_new_job = {}, is_command and not _JOB_ID_VARIABLES.isdisjoint(environment)
     for name, value in environment.items():
         if _matches_pattern(name, passed_names):
             inherited[name] = value
-        elif _matches_pattern(name, patterns):
+        elif _matches_pattern(name, patterns) and not (is_new_job and _describes_job(name)):
             if is_command and _has_secret(name, value):
                 message = "%s holds a secret, so launch commands inherit it only if %s names it"
                 logger.warning(message, name, PASS_VARIABLE)
@@ -60,12 +72,30 @@ def filter_environment(environment: Mapping[str, str], *, is_command: bool) -> d
     return inherited
 
 
+def describe_job_overrun(
+    environment: Mapping[str, str], process_count: int, cap_bytes: int
+) -> str | None:
+    """Return a warning if the caps exceed the memory of this process's Slurm job."""
+    names = ("SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU", "SLURM_CPUS_ON_NODE")
+    texts = (environment.get(name, "") for name in names)
+    node_mib, cpu_mib, cpu_count = (int(text) if text.isdecimal() else 0 for text in texts)
+    job_mib, caps_mib = node_mib or cpu_mib * cpu_count, process_count * cap_bytes >> 20
+    if not 0 < job_mib < caps_mib:
+        return None
+    return f"{process_count} caps total {caps_mib}MiB, but this Slurm job has only {job_mib}MiB"
+
+
 def parse_passed_names(environment: Mapping[str, str]) -> list[str]:
     names = environment.get(PASS_VARIABLE, "").replace(",", " ").split()
     if not all(re.fullmatch(r"[\w*]+", name) for name in names):
         # The message omits the text, which may be a NAME=VALUE pair with a secret.
         raise InputError(f"{PASS_VARIABLE}: expected names such as NAME,PREFIX_*, without values")
     return names
+
+
+def _describes_job(name: str) -> bool:
+    is_setting = _matches_pattern(name, _CLUSTER_PATTERNS.split())
+    return _matches_pattern(name, _JOB_PATTERNS.split()) and not is_setting
 
 
 def _has_secret(name: str, value: str) -> bool:

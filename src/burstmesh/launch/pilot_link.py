@@ -22,7 +22,11 @@ class ReceivingPaused(msgspec.Struct, tag=True):
     """Repeated while a full disk keeps the peer from reading its workers' links."""
 
 
-PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan | ReceivingPaused)
+class WorkersNeeded(msgspec.Struct, tag=True):
+    """Repeated while the pool has shards, or waits for its first worker."""
+
+
+PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan | ReceivingPaused | WorkersNeeded)
 
 
 class PilotServer:
@@ -35,12 +39,11 @@ class PilotServer:
     def announce_host_plan(self, plan: HostPlan) -> None:
         if plan != self._host_plan:
             self._host_plan = plan
-            for link in self._uninformed_links:
-                link.send(plan)
+            self.send_message(plan)
 
-    def announce_pause(self) -> None:
+    def send_message(self, message: HostPlan | ReceivingPaused | WorkersNeeded) -> None:
         for link in self._uninformed_links:
-            link.send(ReceivingPaused())
+            link.send(message)
 
     def announce_finished_run(self) -> None:
         while self._uninformed_links:
@@ -71,6 +74,8 @@ class PilotClient:
     ) -> None:
         self.transport = Transport(credential)
         self.is_run_finished = False
+        self.idle_s = 0.0
+        """The pilot adds to this, and the peer resets it."""
         self.failed_link: SocketLink | None = None
         """The latest link, unless one has opened since it closed."""
         self._peer_address = peer_address
@@ -96,6 +101,8 @@ class PilotClient:
             self._on_host_plan(message)
         elif isinstance(message, ReceivingPaused):
             self._on_pause()
+        elif isinstance(message, WorkersNeeded):
+            self.idle_s = 0.0
         else:
             self.is_run_finished = True
 

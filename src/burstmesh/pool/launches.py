@@ -8,11 +8,11 @@ from statistics import median_low
 
 from burstmesh.launch.launcher import Launcher, WorkerExit
 from burstmesh.pool.context import ID_PREFIX, PoolContext
+from burstmesh.pool.demand import WorkerDemand
 from burstmesh.runtime import Timer
 
 logger = logging.getLogger(__name__)
 
-_DEMAND_STEPS = 8
 _MIN_BACKOFF_S = 0.5
 _MAX_BACKOFF_S = 60.0
 _MAX_AGE_S = 12 * 3600.0
@@ -50,10 +50,10 @@ class Launches:
         self._disconnect = disconnect
         self._on_memory_kill = on_memory_kill
         self.is_active = True
+        self.demand = WorkerDemand(context)
         self._launched: dict[str, float] = {}
         """The time of each launch that has not exited, oldest first."""
         self._launch_durations: deque[float] = deque(maxlen=15)
-        self._shard_counts: deque[int] = deque(maxlen=_DEMAND_STEPS)
         self._shown_errors: deque[str] = deque(maxlen=64)
         self._backoff_s = 0.0
         self._backoff_timer: Timer | None = None
@@ -72,6 +72,11 @@ class Launches:
         """The duration of the latest launch that has become ready."""
         self._timeout_timer: Timer | None = None
 
+    @property
+    def desired_count(self) -> int:
+        is_needed = self.is_active and not self._context.plan_error
+        return self.demand.get_worker_count() if is_needed else 0
+
     def estimate_delays(self) -> list[float]:
         """Return the time until each launch is ready. An overdue one grows ever less likely."""
         now = self._context.runtime.get_time()
@@ -81,9 +86,9 @@ class Launches:
         self.is_active = is_active
         self.release_workers()
 
-    def add_demand(self, shard_count: int) -> None:
+    def add_demand(self, shard_count: int, worker_count: int) -> None:
         """Record the number of shards that a step gave this pool, which is idle at present."""
-        self._shard_counts.append(shard_count)
+        self.demand.add_step(shard_count, worker_count)
         self.release_workers()
 
     def release_workers(self) -> None:
@@ -235,12 +240,7 @@ class Launches:
         self.launch_workers()
 
     def _get_limit(self) -> int:
-        """Allow two workers for each shard of a recent step: one to compute, one as a spare."""
-        is_needed = self.is_active and not self._context.plan_error
-        limit = self._context.config.workers if is_needed else 0
-        if len(self._shard_counts) == _DEMAND_STEPS:
-            limit = min(limit, 2 * max(self._shard_counts) + 2)
-        return limit
+        return self.desired_count
 
     def _finish_launch(self, worker_id: str) -> None:
         if (launched_at := self.pending.pop(worker_id, None)) is not None:

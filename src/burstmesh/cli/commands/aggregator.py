@@ -7,6 +7,7 @@ from burstmesh.cli.pilot import (
     EventLogOption,
     FailureTimeoutOption,
     FinishedStatusOption,
+    IdleTimeoutOption,
     PeerOption,
     run_pilot,
 )
@@ -31,6 +32,7 @@ def run_aggregator(
     worker_cpus: WorkerCpusOption = 1.0,
     enforcement: EnforcementOption = "auto",
     failure_timeout: FailureTimeoutOption = None,
+    idle_timeout: IdleTimeoutOption = None,
     finished_status: FinishedStatusOption = 0,
     faults: FaultsOption = "none",
     event_log: EventLogOption = None,
@@ -44,6 +46,7 @@ def run_aggregator(
         worker_id=None,
         has_aggregator=True,
         failure_timeout_s=failure_timeout,
+        idle_timeout_s=idle_timeout,
         finished_status=finished_status,
         faults=faults,
         event_log=event_log,

@@ -10,6 +10,7 @@ from burstmesh.cli.pilot import (
     EventLogOption,
     FailureTimeoutOption,
     FinishedStatusOption,
+    IdleTimeoutOption,
     PeerOption,
     run_pilot,
 )
@@ -51,6 +52,7 @@ def run_workers(
         ),
     ] = True,
     failure_timeout: FailureTimeoutOption = None,
+    idle_timeout: IdleTimeoutOption = None,
     finished_status: FinishedStatusOption = 0,
     faults: FaultsOption = "none",
     event_log: EventLogOption = None,
@@ -60,6 +62,8 @@ def run_workers(
         raise InputError(f"--worker-id {worker_id!r}: expected letters, digits, '_', '.' and '-'")
     if worker_id and workers > 1:
         raise InputError(f"--worker-id names one worker, but --workers is {workers}")
+    if worker_id and idle_timeout:
+        raise InputError("--idle-timeout is for pilots; the peer ends a worker with a --worker-id")
     run_pilot(
         create_launcher_config(worker_memory, worker_cpus, enforcement),
         peer,
@@ -69,6 +73,7 @@ def run_workers(
         has_aggregator=aggregator and workers >= MIN_AGGREGATED_WORKERS,
         adds_aggregators=aggregator,
         failure_timeout_s=failure_timeout,
+        idle_timeout_s=idle_timeout,
         finished_status=finished_status,
         faults=faults,
         event_log=event_log,
