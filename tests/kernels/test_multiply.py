@@ -22,8 +22,8 @@ FLAG = st.booleans()
 ROTATION_SIGNS = torch.tensor([1 - 2 * (0x9E3779B97F4A7C15 >> k & 1) for k in range(64)])
 
 
-def quantize_rows(matrix, block_size):
-    """Return the rotated rows, rounded to int8 with one scale for each block of columns."""
+def quantize_rows(matrix, block_size, limit):
+    """Return the rotated rows, rounded to integers with one scale for each block of columns."""
     blocks = []
     for block in matrix.float().split(block_size, dim=1):
         block = torch.nn.functional.pad(block, (0, -block.shape[1] % 64))
@@ -33,12 +33,12 @@ def quantize_rows(matrix, block_size):
             groups = torch.stack([first + second, first - second], 1)
         rotated = groups.reshape(block.shape)
         maxima = rotated.abs().amax(1, keepdim=True).clamp(min=2**-56)
-        factors = torch.full_like(maxima, 127) / maxima
-        blocks.append((rotated.double() * factors).round() * maxima / (127 * 8))
+        factors = torch.full_like(maxima, limit) / maxima
+        blocks.append((rotated.double() * factors).round() * maxima / (limit * 8))
     return torch.cat(blocks, 1)
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=200, deadline=None)
 @given(
     shape=st.tuples(SIZES, SIZES, SIZES | st.integers(500, 1100)),
     types=st.sampled_from(["fff", "ffb", "fbb", "bfb", "bbb"]),
@@ -46,18 +46,20 @@ def quantize_rows(matrix, block_size):
     segment_rows=st.integers(1, 200),
     options=st.sets(st.sampled_from(["bias", "addend"])),
     gelu=st.sampled_from([None, "forward", "backward"]),
-    quantize=FLAG,
+    limit=st.sampled_from([0, 0, 63, 127]),
 )
-@example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, False)
-@example((1100, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, True)
-@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "forward", False)
-@example((70, 100, 9001), "bbb", (False, True), 7, {"bias"}, "forward", True)
-@example((70, 100, 9001), "fff", (False, False), 100, set(), "backward", False)
-def test_product_matches_torch(shape, types, transposes, segment_rows, options, gelu, quantize):
+@example((600, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, 0)
+@example((1100, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, 127)
+@example((1100, 70, 520), "fbb", (True, False), 64, {"bias", "addend"}, None, 63)
+@example((70, 33, 9001), "bbb", (False, True), 7, {"bias"}, "forward", 0)
+@example((70, 100, 9001), "bbb", (False, True), 7, {"bias"}, "forward", 127)
+@example((70, 100, 9001), "bbb", (False, True), 7, {"bias"}, "forward", 63)
+@example((70, 100, 9001), "fff", (False, False), 100, set(), "backward", 0)
+def test_product_matches_torch(shape, types, transposes, segment_rows, options, gelu, limit):
     rows, columns, depth = shape
     generator = np.random.default_rng(shape)
     output_is_bf16, a_is_bf16, is_mixed = (letter == "b" for letter in types)
-    quantize = quantize and is_mixed
+    quantize = limit > 0 and is_mixed
 
     def create_view(row_count, column_count, is_bf16, scale=1.0):
         values = generator.normal(0, scale, (row_count, column_count + 3))
@@ -91,6 +93,7 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
             gelu=gelu_values if gelu else None,
             gelu_backward=gelu == "backward",
             quantize=quantize,
+            has_7_bits=limit == 63,
             **extras,
         )
         return output, gelu_values
@@ -100,7 +103,8 @@ def test_product_matches_torch(shape, types, transposes, segment_rows, options, 
     left, right = to_tensor(rounded_a, transposes[0]), to_tensor(b, transposes[1])
     if quantize:
         block_size = depth if output_is_bf16 or gelu else 512
-        left, right = quantize_rows(left, block_size), quantize_rows(right.T, block_size).T
+        left = quantize_rows(left, block_size, limit)
+        right = quantize_rows(right.T, block_size, limit).T
     expected = left @ right
     expected = expected + sum(to_tensor(extras[name]) for name in options)
     tolerance = 2**-8 if output_is_bf16 else 1e-5

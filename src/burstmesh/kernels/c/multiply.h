@@ -269,7 +269,8 @@ KERNEL(multiply, "MmmBimmMB") {
     int64_t thread_lanes = round_up(private_lanes / get_thread_count(), PADDING);
     pass.block_lanes = divide_lanes(
         private_lanes, MAX(MIN_BLOCK_LANES, MIN(BLOCK_BYTES / lane_bytes, thread_lanes)));
-    pass.group_lanes = pass.shared.is_a ? GROUP_ROWS : GROUP_COLUMNS;
+    pass.group_lanes = has_byte_pairs(format) ? 64 : GROUP_COLUMNS; /* Whole tiles. */
+    if (pass.shared.is_a) pass.group_lanes = GROUP_ROWS;
     int64_t block_count = round_up(private_lanes, pass.block_lanes) / pass.block_lanes;
 
     Staging staging;

@@ -48,8 +48,8 @@ INLINE bool is_paired(bool is_mixed) { return is_mixed && get_depth_shift(BF16);
 
 /* Returns the number of vectors in a panel. */
 INLINE int64_t get_panel_size(int64_t depth, Format format) {
-    if (is_integer(format)) return (round_up(depth, ROTATION_SIZE) >> get_depth_shift(format)) + 2;
-    return round_up(depth, PADDING) >> get_depth_shift(format);
+    if (!is_integer(format)) return round_up(depth, PADDING) >> get_depth_shift(format);
+    return (round_up(depth, ROTATION_SIZE) >> get_depth_shift(format)) + 2 + has_byte_pairs(format);
 }
 
 /* Takes `size` bytes from the start of `*memory`. */
