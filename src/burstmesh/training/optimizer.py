@@ -33,7 +33,7 @@ from burstmesh.training.state import (
     get_quantum_eps,
 )
 
-CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0, 6: 1.0}
+CLIP_FACTOR_DECAYS = {2: 0.5, 3: 0.99, 4: 1.0, 5: 1.0, 6: 1.0, 7: 1.0}
 """The minimum ratio of `clip_factor` to its previous value, by numerics version.
 
 A factor that is too small adds rounding error to the first step after a gradient spike, while one
@@ -181,9 +181,8 @@ def _compute_expected_norm(state: TrainingState) -> float:
 
     Full precision has finer quanta, so its norm is FULL_PRECISION_FACTOR times lower.
     """
-    counts = np.zeros(256, np.int64)
-    for chunk in state.layout.chunks:
-        counts += np.bincount(state.get_exponents(chunk).view(np.uint8), minlength=256)
+    joined = b"".join(state.get_exponents(chunk).data for chunk in state.layout.chunks)
+    counts = np.bincount(np.frombuffer(joined, np.uint8), minlength=256)  # One wait for the GIL.
     exponents = np.arange(256, dtype=np.uint8).view(np.int8).tolist()
     square_sum = math.fsum(map(math.ldexp, counts.tolist(), (2 * e for e in exponents)))
     sequence_count = state.run.get_settings(state.step).batch.sequences
