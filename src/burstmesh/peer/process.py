@@ -119,6 +119,7 @@ class Peer:
             )
             run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id + founders_id
             upgrader = Upgrader(runtime, node, run_id)
+            self._monitor.jobs = self._workers.jobs
             self._monitor.relay_errors = network.relays.errors
             self._monitor.punch_errors = network.puncher.errors
             transport.create_note = upgrader.create_note
@@ -135,7 +136,7 @@ class Peer:
                 while True:
                     opened.check_directory_path()
                     self._follow_decisions()
-                    self._workers.update_pilots(node, pool)
+                    self._workers.update_pilots(node, pool, self._monitor.get_mesh_state())
                     if node.retention.is_idle and opened.budget.poll_disk_shortage():
                         node.retention.free_space()
                     opened.state_cache.renew_expiry()
@@ -155,6 +156,8 @@ class Peer:
             self._workers.release_pilots(node)
             pool.close()
             network.close()
+            if self._workers.jobs:
+                self._workers.jobs.close()
             logger.info("%s stops after step %d", config.name, stored.store.log.head.step)
 
     def list_other_kept_steps(self) -> list[int]:
@@ -165,6 +168,7 @@ class Peer:
         network = self._network = MemberNetwork(
             opened.credential, opened.directory, opened.config.relays, opened.config.hole_punching
         )
+        network.transport.uplink.set_limit(opened.config.limits.upload_mbit)
         network.set_members(opened.membership.pinned_members, opened.membership.pinned_members_step)
         self._guests = GuestServer(opened.directory, network)
         network.transport.set_revocations(opened.revocations)
