@@ -68,7 +68,7 @@ def test_labs_approve_by_digest_and_only_one_hashes_the_new_source(tmp_path):
     assert f"{members_digest}  approved by 1 of 3, needs 2: {third.name}\n" in pending
     assert f"Members: remove {first.name}" in pending
     error = run_cli("amend", second.directory, "--approve", "0123", expected_status=2).stderr
-    assert f"{list_digest}, {members_digest}" in error
+    assert ", ".join(sorted([list_digest, members_digest])) in error
     run_cli("amend", second.directory, "--approve", list_digest)
     assert f"2 of 3, needs 2: {first.name}, {second.name}" in list_pending(second)
     # An approval counts only while its lab is reachable, so step 2 must need both.

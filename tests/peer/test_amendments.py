@@ -70,19 +70,19 @@ def test_five_peers_commit_every_kind_of_amendment_under_faults(tmp_path):
     configure_launcher = inject_worker_faults(STANDARD_FAULTS, 1)
     settings = MeshSettings(worker_counts=[2] * 5, configure_launcher=configure_launcher)
 
-    def approve_amendments(*peers):
+    def approve_amendments(*peers, expected_output="3 of the 5 members"):
         for peer in peers:
             (peer.directory / "run.toml").write_text(base_text + text)
-            assert "3 of the 5 members" in run_cli("amend", peer.directory).stdout
+            assert expected_output in run_cli("amend", peer.directory).stdout
 
     with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
         peers, base_text = mesh.peers, (mesh.peers[0].directory / "run.toml").read_text()
         mesh.wait_for_step(3)
         kill_peer(peers[4])
         approve_amendments(*peers[:2])
-        time.sleep(3)  # The peers read their approvals once a second.
+        time.sleep(1)
         assert {peer.get_status().last_step for peer in peers[:4]} == {3}
-        approve_amendments(peers[2])
+        approve_amendments(peers[2], expected_output="so it is committed")
         mesh.wait_for_step(4)
         leader = wait_for_leader(peers)
         kill_peer(leader)

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import itertools
 import json
 import os
 import shutil
@@ -19,6 +20,8 @@ from burstmesh.local.mesh import LocalMesh, LocalPeer, MeshSettings
 from burstmesh.peer.vote_digest import get_vote_digest_path
 from burstmesh.reference.trainer import run_reference
 from burstmesh.reference.verify import verify_directory
+from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.log_entries import scan_entries
 from burstmesh.storage.reader import read_steps
 from burstmesh.storage.snapshots import SnapshotFiles
 from tests.support.meshes import run_peers, wait_until
@@ -52,7 +55,8 @@ def stop_peer(peer):
 
 def corrupt_entry(directory, step):
     contents = bytearray((directory / "data/log").read_bytes())
-    contents[int(len(contents) / len(read_steps(directory)) * (step - 0.5))] ^= 1
+    entries = scan_entries(DiskDirectory(directory / "data"), "log")
+    contents[next(itertools.islice(entries, step - 1, None)).end - 100] ^= 1
     (directory / "data/log").write_bytes(contents)
 
 

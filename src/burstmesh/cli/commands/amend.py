@@ -106,7 +106,7 @@ def _approve_digest(peer_directory: Path, digest: str) -> None:
         case _:
             raise InputError(
                 f"no pending change has digest {digest!r} as of step {state.position[0]}; "
-                f"the pending ones are: {', '.join(changes) or 'none'}"
+                f"the pending ones are: {', '.join(sorted(changes)) or 'none'}"
                 "; an upgrade needs `burstmesh upgrade` with this lab's --program"
             )
 

@@ -88,4 +88,7 @@ def _replace_token(directory: Path, name: str, invitation: "Invitation | None") 
         with redirect_stdout(sys.stderr):
             withdraw_approval(directory, approval)
     if is_member and not invitation:
-        print(f"warning: {name} is a member through another lab's token", file=sys.stderr)
+        raise InputError(
+            f"too late to withdraw: this lab's token is invalid now, but {name!r} is a member; "
+            f"a majority can approve `burstmesh members remove PEER_DIR {name}`"
+        )
