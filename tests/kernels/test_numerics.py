@@ -130,4 +130,4 @@ def test_arbitrary_input_is_decoded_or_refused(kernels, header, length_error, ke
     assert call_writer(kernels.add_packed, SIZE, 0, 0, *terms) == expected
     assert call_writer(kernels.quantize_gradient, floats, exponents, 0, 1.0, packed) == expected
     assert (kernels.sum_packed_squares(exponents, 0, *terms) != -1) == is_valid
-    assert (kernels.check_packed(packed, SIZE) != -1) == is_valid
+    assert (kernels.check_packed(packed, packed.size, SIZE) != -1) == is_valid

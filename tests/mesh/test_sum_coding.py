@@ -40,24 +40,21 @@ def test_a_malformed_sum_is_not_coded():
 @pytest.mark.parametrize("stop", [0, 3, 4, 100, -8, -1])
 def test_a_truncated_coding_is_rejected(stop):
     with pytest.raises(ProtocolError):
-        decode_sum(encode_sum(pack_normal(20), SIZE)[:stop], SIZE)
+        check_packed(decode_sum(encode_sum(pack_normal(20), SIZE)[:stop], SIZE), SIZE)
 
 
 @pytest.mark.parametrize("size", [BLOCK_SIZE, SIZE - BLOCK_SIZE, 64 * SIZE])
 def test_a_coding_of_another_size_is_rejected(size):
     with pytest.raises(ProtocolError):
-        decode_sum(encode_sum(pack_normal(20), SIZE), size)
+        check_packed(decode_sum(encode_sum(pack_normal(20), SIZE), size), size)
 
 
-def test_a_flipped_bit_is_rejected_or_gives_a_well_formed_sum():
+def test_a_flipped_bit_gives_a_malformed_or_a_well_formed_sum():
     coded, accepted_count = encode_sum(pack_normal(20), SIZE), 0
     for bit_index in range(0, 8 * 2000, 7):
         flipped = bytearray(coded)
         flipped[bit_index // 8] ^= 1 << bit_index % 8
-        packed = None
         with suppress(ProtocolError):
-            packed = decode_sum(bytes(flipped), SIZE)
-        if packed is not None:
-            check_packed(packed, SIZE)
+            check_packed(decode_sum(bytes(flipped), SIZE), SIZE)
             accepted_count += 1
     assert 0 < accepted_count < 8 * 2000 // 7

@@ -125,7 +125,7 @@ def test_a_long_batch_of_the_optimizer_has_a_lower_priority_than_its_thread():
             if is_seen.is_set():
                 break
         with pytest.raises(ProtocolError), batch_kernels():
-            kernels.check_packed(data, 64)
+            kernels.check_packed(data, len(data), 64)
         assert threading.current_thread().background_ns[0] > 0
         return os.nice(0)
 

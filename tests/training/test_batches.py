@@ -45,7 +45,7 @@ def test_calls_run_in_order_at_the_end_and_only_this_thread_is_deferred():
 @pytest.mark.parametrize(
     ("call_kernel", "error"),
     [
-        (lambda: kernels.check_packed(b"\x01", 64), ProtocolError),
+        (lambda: kernels.check_packed(b"\x01", 1, 64), ProtocolError),
         (lambda: kernels.hash_parts(bytearray(1), b"", b"", b""), ValueError),
         (lambda: kernels.hash_parts(b"", b"", b"", b""), BufferError),
         (lambda: compute_hashes([]), RuntimeError),

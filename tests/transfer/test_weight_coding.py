@@ -8,6 +8,7 @@ from burstmesh.kernels.isa import get_supported_isas, load_kernels
 from burstmesh.training import batches
 from burstmesh.transfer import weight_coding
 from burstmesh.transfer.weight_coding import apply_delta, compute_digest
+from tests.support.entropy_coding import compress_bytes, decompress_bytes
 
 VALUES = np.random.default_rng(0).normal(0, 0.02, (2, 1 << 16))
 BASE = VALUES[0].astype(ml_dtypes.bfloat16).tobytes()
@@ -15,7 +16,7 @@ UPDATED = (VALUES[0] + VALUES[1] / 100).astype(ml_dtypes.bfloat16).tobytes()
 
 
 def encode_delta(base, buffer):
-    digest, delta = weight_coding.encode_delta(base, buffer)
+    digest, delta = weight_coding.request_delta(base, buffer)()
     assert digest == compute_digest(buffer)
     return delta
 
@@ -64,8 +65,8 @@ def test_every_difference_is_restored_by_every_instruction_set(isa, size, monkey
 @given(st.integers(0, 999), st.binary(max_size=3))
 def test_a_delta_with_missing_or_further_escapes_leaves_the_base_unchanged(length, suffix):
     base, buffer = BASE[:512], BASE[512:1024]
-    split = weight_coding.decompress_frame(encode_delta(base, buffer), 1000)
+    split = decompress_bytes(encode_delta(base, buffer), 1000)
     body, size_field = split[:-8], split[-8:]
     assume(length < len(body) or suffix)
     changed = (body[:length] if length < len(body) else body + suffix) + size_field
-    assert apply_in_place(base, weight_coding.compress_bytes(changed)) == base
+    assert apply_in_place(base, compress_bytes(changed)) == base

@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
@@ -29,17 +30,17 @@ from burstmesh.mesh.messages import (
 )
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.pipeline import get_min_committed_step
-from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.sum_coding import decode_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Runtime
-from burstmesh.training.batches import batch_kernels, request_hash
+from burstmesh.training.batches import request_hash
 from burstmesh.training.codec import check_packed
 from burstmesh.training.fixed_point import finish_chunk
 from burstmesh.training.norm_summary import NormSummary, merge_summaries, set_lab_name
 from burstmesh.training.partial import CheckedPartial, StepId, add_checksum, merge_partials
 from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ChunkSet, ShardSet
+from burstmesh.transfer.kernel_jobs import KernelJobs
 
 logger = logging.getLogger(__name__)
 
@@ -54,11 +55,6 @@ class _Addend(NamedTuple):
         if not self.is_coded:
             return self.pool_sum
         return replace(self.pool_sum, packed=decode_sum(self.pool_sum.packed, size))
-
-    def is_intact(self, size: int) -> bool:
-        with suppress(ProtocolError):
-            return self.decode(size).is_intact(size)
-        return False
 
 
 def find_exact_cover(ranges: Collection[ShardRange], shard_count: int) -> list[ShardRange] | None:
@@ -86,8 +82,8 @@ class AllReduce:
         neighbors: Neighbors,
         step_id: StepId,
         epoch: int,
-        jobs: PriorityJobs,
-        coding_jobs: PriorityJobs,
+        jobs: KernelJobs,
+        coding_jobs: KernelJobs,
         has_backlog: Callable[[str], bool],
         is_collecting_earlier_sum: Callable[[str], bool],
         on_finished: Callable[["AllReduce", int, Buffer], None],
@@ -278,11 +274,12 @@ class AllReduce:
             return
         chunk, terms = self._layout.gradient_chunks[index], [addends[shards] for shards in cover]
 
-        def merge_sums() -> tuple[bytes, Buffer] | list[ShardRange]:
+        def decode_sums() -> Callable[[], tuple[bytes, Buffer] | list[ShardRange]]:
+            return partial(merge_sums, [term.decode(chunk.size) for term in terms])
+
+        def merge_sums(sums: list[CheckedPartial]) -> tuple[bytes, Buffer] | list[ShardRange]:
             """Return the finished chunk with its hash, or else the corrupt addends."""
             with suppress(ProtocolError):
-                with batch_kernels():
-                    sums = [term.decode(chunk.size) for term in terms]
                 total = merge_partials(sums, chunk.size)
                 packed = finish_chunk(self._run, step, chunk, total.packed)
                 digest = hash_bytes(packed)
@@ -290,7 +287,7 @@ class AllReduce:
                 checked = add_checksum(total, sum(s.checksum for s in sums))
                 if digest == hash_bytes(repeated) and checked.is_intact(chunk.size):
                     return digest, packed
-            return [r for r, s in zip(cover, terms, strict=True) if not s.is_intact(chunk.size)]
+            return [r for r, s in zip(cover, sums, strict=True) if not s.is_intact(chunk.size)]
 
         def finish_merge(result: tuple[bytes, Buffer] | list[ShardRange]) -> None:
             if self._is_closed:
@@ -306,19 +303,15 @@ class AllReduce:
                     self._drop_claim(index, addends.pop(shards).sender)
 
         self._claimed_mask |= 1 << index
-        self._jobs.submit_job((step,), merge_sums, finish_merge)
+        self._jobs.submit_job((step,), decode_sums, finish_merge)
 
     def _check_finished(self, sender: str, message: FinishedChunk, payload: Buffer) -> None:
         size = self._layout.gradient_chunks[message.gradient_index].size
 
-        def decode_intact_chunk() -> Buffer | None:
-            with suppress(ProtocolError):
-                with batch_kernels():
-                    packed = decode_sum(payload, size) if message.is_coded else payload
-                    digest = request_hash([packed])
-                if digest == message.digest:
-                    return packed
-            return None
+        def decode_intact_chunk() -> Callable[[], Buffer | None]:
+            packed = decode_sum(payload, size) if message.is_coded else payload
+            digest = request_hash([packed])
+            return lambda: packed if digest == message.digest else None
 
         def finish_check(packed: Buffer | None) -> None:
             if self._is_closed:
@@ -368,7 +361,7 @@ class AllReduce:
                 self._on_corruption()
 
         if chunks or sums:
-            self._jobs.submit_job((self.step_id.step,), are_intact, finish_check)
+            self._jobs.submit_job((self.step_id.step,), lambda: are_intact, finish_check)
 
     def _send_to_all(self) -> None:
         for name in [self._neighbors.name, *self._neighbors.reachable]:

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
 from burstmesh.mesh.neighbors import Neighbors
-from burstmesh.mesh.priority_jobs import PriorityJobs
-from burstmesh.mesh.sum_coding import encode_sum
+from burstmesh.mesh.sum_coding import request_coded_sum
 from burstmesh.model.layout import Layout
 from burstmesh.runtime import Buffer, Priority
+from burstmesh.transfer.kernel_jobs import KernelJobs
 
 MIN_CODED_BYTES = 1 << 14
 """Coding a smaller payload would save less than one packet."""
@@ -18,7 +18,7 @@ MIN_CODED_BYTES = 1 << 14
 class ChunkSender:
     """To the protocol, the time in the job's queue is a delay of the network."""
 
-    def __init__(self, jobs: PriorityJobs, layout: Layout, neighbors: Neighbors) -> None:
+    def __init__(self, jobs: KernelJobs, layout: Layout, neighbors: Neighbors) -> None:
         self._jobs = jobs
         self._layout = layout
         self._neighbors = neighbors
@@ -35,7 +35,7 @@ class ChunkSender:
             return
         if id(packed) not in self._recipients:
             size = self._layout.gradient_chunks[message.gradient_index].size
-            encode = partial(encode_sum, packed, size)
+            encode = partial(request_coded_sum, packed, size)
             finish = partial(self._finish_coding, packed)
             self._jobs.submit_job(_get_priority(message), encode, finish)
         self._recipients.setdefault(id(packed), []).append((name, message))

@@ -26,7 +26,6 @@ from burstmesh.mesh.pipeline import get_min_committed_step
 from burstmesh.mesh.planning.delivery import is_assignment_finished
 from burstmesh.mesh.planning.planner import Planner
 from burstmesh.mesh.planning.speed_meter import SpeedMeter
-from burstmesh.mesh.priority_jobs import PriorityJobs
 from burstmesh.mesh.repetitions import Repetitions
 from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
@@ -36,6 +35,7 @@ from burstmesh.mesh.step_contribution import Tokens, WorkerPool
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.kernel_jobs import KernelJobs
 
 logger = logging.getLogger(__name__)
 
@@ -64,8 +64,8 @@ class StepDriver:
         self._neighbors = neighbors = context.neighbors
         self._layout = replica.state.layout
         self._failure_ids = itertools.count(context.settings.nonce)
-        self._all_reduce_jobs = PriorityJobs(runtime, "all_reduce", thread_count=4)
-        self._coding_jobs = PriorityJobs(runtime, "coding", thread_count=2)
+        self._all_reduce_jobs = KernelJobs(runtime, ["all_reduce-0", "all_reduce-1"])
+        self._coding_jobs = KernelJobs(runtime, ["coding"])
         log, membership = context.store.log, context.membership
 
         self.run = replica.state.run

@@ -1,45 +1,43 @@
 """The entropy coding of a packed sum between two peers. It changes no value.
 
-A block's width fits its largest value, so the two planes below its sign mostly repeat the sign. A
-coded sum holds the size of a Zstandard frame, that frame with the widths and those planes, and the
-other planes. See journal/sum-coding.md.
+A block's width fits its largest value, so the two planes below its sign mostly repeat the sign.
+kernels/c/sum_coding.h has the format, and journal/sum-coding.md the reasons.
 """
 
-import struct
+from collections.abc import Callable
 
-from burstmesh.errors import ProtocolError
+import numpy as np
+
 from burstmesh.kernels.selected import kernels
 from burstmesh.memory import allocate_buffer
 from burstmesh.model.layout import BLOCK_SIZE
 from burstmesh.runtime import Buffer
-from burstmesh.training.codec import check_result
-from burstmesh.transfer.weight_coding import compress_bytes, decompress_frame
+from burstmesh.training.codec import get_scratch
+from burstmesh.transfer.weight_coding import get_max_coded_bytes
 
-_HEADER = struct.Struct("<I")
-_PLANE_BYTES = BLOCK_SIZE // 8
+_SIZE_BYTES = 4
+_MALFORMED_SUM = bytes([65])
+"""No block has that width."""
+
+
+def request_coded_sum(packed: Buffer, size: int) -> Callable[[], Buffer | None]:
+    """A `KernelJob`. Its result is None if `packed` is malformed, or would not shrink."""
+    coded, coded_size = allocate_buffer(get_max_coded_bytes(len(packed))), np.zeros(1, np.int64)
+    kernels.encode_sum(coded_size, coded, get_scratch(len(packed)), packed, size)
+    return lambda: coded[: coded_size[0]].data if 0 < coded_size[0] < len(packed) else None
 
 
 def encode_sum(packed: Buffer, size: int) -> Buffer | None:
-    """Return None if `packed` is malformed, or would not shrink."""
-    planes = allocate_buffer(len(packed))
-    coded_count = int(kernels.split_planes(planes, packed, size))
-    if coded_count > 0:
-        stop = size // BLOCK_SIZE + 2 * coded_count * _PLANE_BYTES
-        # One call, since each one releases the GIL. A Huffman table for each part would save 1%.
-        frame = compress_bytes(planes[:stop].data)
-        if (start := stop - _HEADER.size - len(frame)) > 0:  # The other planes stay there.
-            planes.data[start:stop] = _HEADER.pack(len(frame)) + frame
-            return planes.data[start:]
-    return None
+    return request_coded_sum(packed, size)()
 
 
 def decode_sum(coded: Buffer, size: int) -> Buffer:
-    """Raise ProtocolError if the coding is malformed. It may be in a batch of kernels."""
-    if len(coded) < _HEADER.size:
-        raise ProtocolError(f"a coded sum of {len(coded)} bytes has no header")
-    (frame_size,), body = _HEADER.unpack_from(coded), memoryview(coded)[_HEADER.size :]
-    frame, other_planes = body[:frame_size], body[frame_size:]
-    coded_planes = decompress_frame(frame, size)
-    packed = allocate_buffer(len(coded_planes) + len(other_planes))
-    check_result(kernels.join_planes(packed, coded_planes, other_planes, size), size)
+    """It may be in a batch of kernels. A malformed coding gives a malformed sum."""
+    byte_count, block_count = int.from_bytes(coded[:_SIZE_BYTES], "little"), size // BLOCK_SIZE
+    # Only the widths and the two coded planes of each block can exceed their coded size.
+    max_bytes = len(coded) + block_count * (1 + 2 * BLOCK_SIZE // 8)
+    if len(coded) < _SIZE_BYTES or not block_count <= byte_count <= max_bytes:
+        return _MALFORMED_SUM
+    packed = allocate_buffer(byte_count)
+    kernels.decode_sum(packed, get_scratch(byte_count), coded, size)
     return packed.data

@@ -46,7 +46,8 @@ def get_max_packed_bytes(size: int, shard_count: int = 1 << 20) -> int:
 def check_packed(packed: Buffer, size: int) -> None:
     """Raise ProtocolError unless `packed` holds exactly `size` values."""
     for digits in WideSum.from_bytes(packed, size).digits if is_wide(packed) else (packed,):
-        check_result(kernels.check_packed(digits, size), size)
+        widths = memoryview(digits)[: size // BLOCK_SIZE]
+        check_result(kernels.check_packed(widths, len(digits), size), size)
 
 
 def summarize_packed(

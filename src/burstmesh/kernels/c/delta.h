@@ -6,7 +6,6 @@
  * all words, and the buffer's size in 8 bytes.
  */
 enum { DELTA_BLOCK_WORDS = 128, DELTA_BLOCK_BYTES = 2 * DELTA_BLOCK_WORDS, NIBBLE_BIAS = 8, BYTE_BIAS = 128 };
-typedef uint16_t Word16 __attribute__((aligned(1)));
 
 INLINE int64_t count_nibble_bytes(int64_t size) {
     return (size + DELTA_BLOCK_BYTES - 1) / DELTA_BLOCK_BYTES * (DELTA_BLOCK_WORDS / 2);

@@ -24,79 +24,16 @@ INLINE void generate_dither(uint32_t key, int64_t block, Integers dither[VECTORS
     }
 }
 
-/* (packed, size) */
-KERNEL(check_packed, "bi") {
-    Reader reader;
-    RETURN(open_reader(&reader, arguments, 1, arguments[1].integer / BLOCK_SIZE) ? 0 : MALFORMED);
-}
-
-/* For the entropy coding of mesh/sum_coding.py. A split buffer holds the widths, then the
- * CODED_PLANES planes below the sign of all blocks that have them, XORed with the sign, and then
- * the other planes. A coded byte has both bits of four values, since those bits are correlated. */
-enum { CODED_PLANES = 2 };
-typedef uint64_t Plane __attribute__((aligned(1), may_alias));
-
-INLINE int64_t count_coded_blocks(const uint8_t *widths, int64_t block_count) {
-    int64_t count = 0;
-    for (int64_t i = 0; i < block_count; i++) count += widths[i] > CODED_PLANES;
-    return count;
-}
-
-/* Copies the planes from `packed` to `coded` and `others`, or back. */
-INLINE void move_planes(const uint8_t *widths, int64_t block_count, Plane *packed, Plane *coded,
-                        Plane *others, bool is_split) {
-    for (int64_t block = 0; block < block_count; block++) {
-        const int width = widths[block], is_coded = width > CODED_PLANES;
-        const int low_count = width - is_coded * (CODED_PLANES + 1);
-        for (int i = 0; i < low_count; i++)
-            if (is_split) others[i] = packed[i];
-            else packed[i] = others[i];
-        if (is_coded) {
-            const uint64_t sign = is_split ? packed[width - 1] : others[low_count];
-            *(is_split ? others + low_count : packed + width - 1) = sign;
-            const Plane *source = is_split ? packed + low_count : coded;
-            uint64_t first = source[0] ^ is_split * sign, second = source[1] ^ is_split * sign;
-            const uint64_t changes = (first >> 4 ^ second) & 0x0f0f0f0f0f0f0f0f;
-            Plane *target = is_split ? coded : packed + low_count;
-            target[0] = first ^ changes << 4 ^ !is_split * sign;
-            target[1] = second ^ changes ^ !is_split * sign;
-        }
-        packed += width, others += low_count + is_coded, coded += CODED_PLANES * is_coded;
-    }
-}
-
-/* (split, packed, size). Returns the number of blocks with coded planes. */
-KERNEL(split_planes, "Bbi") {
+/* (widths, byte count, size). It takes only the widths of a packed buffer, and so keeps the GIL. */
+KERNEL(check_packed, "bii") {
     const int64_t block_count = arguments[2].integer / BLOCK_SIZE;
-    REQUIRE(arguments[0].size == arguments[1].size);
+    const Argument packed = {arguments[0].data, arguments[1].integer};
+    REQUIRE(arguments[0].size >= MIN(packed.size, block_count));
     Reader reader;
-    if (!open_reader(&reader, arguments + 1, 1, block_count)) RETURN(MALFORMED);
-    if (!arguments[1].size) RETURN(0);
-    uint8_t *split = arguments[0].data, *packed = arguments[1].data;
-    const int64_t coded_count = count_coded_blocks(packed, block_count);
-    Plane *coded = (Plane *)(split + block_count);
-    memcpy(split, packed, block_count);
-    move_planes(split, block_count, (Plane *)(packed + block_count), coded,
-                coded + CODED_PLANES * coded_count, true);
-    RETURN(coded_count);
+    RETURN(open_reader(&reader, &packed, 1, block_count) ? 0 : MALFORMED);
 }
 
-/* (packed, widths and coded planes, other planes, size) */
-KERNEL(join_planes, "Bbbi") {
-    const int64_t block_count = arguments[3].integer / BLOCK_SIZE;
-    REQUIRE(arguments[0].size == arguments[1].size + arguments[2].size && block_count >= 0);
-    uint8_t *packed = arguments[0].data, *widths = arguments[1].data;
-    if (arguments[1].size < block_count) RETURN(MALFORMED);
-    const int64_t coded_bytes = CODED_PLANES * PLANE_BYTES * count_coded_blocks(widths, block_count);
-    memcpy(packed, widths, block_count);
-    Reader reader;
-    if (!open_reader(&reader, arguments, 1, block_count) ||
-        arguments[1].size != block_count + coded_bytes)
-        RETURN(MALFORMED);
-    move_planes(widths, block_count, (Plane *)(packed + block_count),
-                (Plane *)(widths + block_count), arguments[2].data, false);
-    RETURN(0);
-}
+typedef uint64_t Plane __attribute__((aligned(1), may_alias));
 
 /* Returns the blocks in an item. One thread has one item, which needs no search for its start. */
 INLINE int64_t get_item_blocks(int64_t block_count) {

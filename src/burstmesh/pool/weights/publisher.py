@@ -8,18 +8,18 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-import numpy as np
-
-from burstmesh.memory import Bytes, retain_buffer
+from burstmesh.kernels.selected import kernels
+from burstmesh.memory import retain_buffer
 from burstmesh.pool.context import PoolContext
 from burstmesh.runtime import Buffer, Link
+from burstmesh.transfer.kernel_jobs import KernelJob, KernelJobs
 from burstmesh.transfer.messages import WeightDigests, WeightRequest
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
-from burstmesh.transfer.weight_coding import compute_digest, encode_delta
+from burstmesh.transfer.weight_coding import request_delta
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
 
-_QUEUE_COUNT = 4
+_QUEUE_COUNT = 2
 """The threads that encode deltas. A chunk always has the same one, which orders its generations."""
 
 
@@ -62,6 +62,7 @@ class WeightPublisher:
         self._runtime = context.runtime
         self._memory = memory
         self._slots = [self._create_slot()]
+        self._jobs = [KernelJobs(self._runtime, [f"deltas-{i}"]) for i in range(_QUEUE_COUNT)]
         self._sharing_count = 0
         """The jobs that copy chunks from before the first local request for their slot."""
         self._waiting_requests: list[tuple[Link, WeightRequest]] = []
@@ -129,8 +130,8 @@ class WeightPublisher:
             if submitted_generation == generation:
                 slot.submitted[index] = generation, (output := slot.view_chunk(index))
                 self._sharing_count += 1
-                job = partial(_copy_buffer, output, buffer)
-                self._runtime.submit(_get_queue_name(index), job, partial(add_chunk, index))
+                job = partial(_request_copy, output, buffer)
+                self._jobs[index % _QUEUE_COUNT].submit_job((), job, partial(add_chunk, index))
 
     def _publish_chunk(self, slot: _Slot, index: int, buffer: Buffer, needs_delta: bool) -> None:
         generation = slot.store.generation
@@ -138,13 +139,16 @@ class WeightPublisher:
         base = buffers.get(generation - 1) if needs_delta else None
         output = slot.view_chunk(index) if slot.is_shared else None
 
-        def write_chunk() -> tuple[bytes, Buffer | None]:
-            digest, delta = (
-                (compute_digest(buffer), None) if base is None else encode_delta(base, buffer)
-            )
+        def write_chunk() -> Callable[[], tuple[bytes, Buffer]]:
+            get_delta = request_delta(base, buffer)
             if output is not None:
-                _copy_buffer(output, buffer)
-            return digest, delta and retain_buffer(delta)
+                kernels.copy_bytes(output, buffer)
+
+            def retain_delta() -> tuple[bytes, Buffer]:
+                digest, delta = get_delta()
+                return digest, retain_buffer(delta)
+
+            return retain_delta
 
         slot.submitted[index] = generation, buffer if output is None else output
         self._submit_write(slot, index, buffer, write_chunk)
@@ -154,13 +158,13 @@ class WeightPublisher:
         slot: _Slot,
         chunk_index: int,
         buffer: Buffer,
-        write_chunk: Callable[[], tuple[bytes, Buffer | None]],
+        write_chunk: KernelJob[tuple[bytes, Buffer]],
     ) -> None:
-        """`write_chunk` returns the chunk's digest and its delta."""
+        """The result of `write_chunk` is the chunk's digest and its delta."""
         store, generation = slot.store, slot.store.generation
         holder = slot.get_segment() if slot.is_shared else buffer
 
-        def add_chunk(result: tuple[bytes, Buffer | None]) -> None:
+        def add_chunk(result: tuple[bytes, Buffer]) -> None:
             digest, delta = result
             if generation == store.generation:
                 store.add_chunk(chunk_index, digest, holder)
@@ -172,17 +176,9 @@ class WeightPublisher:
                     self._context.record_event("weights_published", generation=generation)
                 slot.server.handle_new_chunks()
 
-        self._runtime.submit(_get_queue_name(chunk_index), write_chunk, add_chunk)
+        self._jobs[chunk_index % _QUEUE_COUNT].submit_job((), write_chunk, add_chunk)
 
 
-def _get_queue_name(chunk_index: int) -> str:
-    return f"deltas-{chunk_index % _QUEUE_COUNT}"
-
-
-def _view_bytes(buffer: Buffer) -> Bytes:
-    return np.frombuffer(buffer, np.uint8)
-
-
-def _copy_buffer(output: memoryview, buffer: Buffer) -> None:
-    """A memoryview would hold the GIL while a spill file's pages are read."""
-    np.copyto(_view_bytes(output), _view_bytes(buffer))
+def _request_copy(output: memoryview, buffer: Buffer) -> Callable[[], None]:
+    kernels.copy_bytes(output, buffer)
+    return lambda: None
