@@ -7,10 +7,13 @@ from unittest.mock import Mock
 import pytest
 
 from burstmesh.errors import InputError
-from burstmesh.mesh.replication.disk_queue import DiskQueue
+from burstmesh.mesh.replication.disk_queue import MAX_ITEM_COUNT, DiskQueue
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.storage.files import DiskDirectory
+from burstmesh.storage.gradients import GradientFiles
+from burstmesh.testbed.simulator.runtime import Process, World
+from burstmesh.training.record import hash_bytes
 
 
 def submit_failing_write(directory, monkeypatch, error_number, on_done):
@@ -86,3 +89,27 @@ def test_restore_after_a_fault_is_repeated_only_without_permission():
     handle_error(error)
     replica._runtime.call_later.call_args.args[1]()
     replica.restore_state.assert_called_once_with(1)
+
+
+def test_only_consecutive_waiting_items_of_one_step_share_a_write():
+    world, calls = World(0), []
+    queue = DiskQueue(Process(world, "peer"), Mock())
+
+    def write_items(step, items):
+        calls.append((step, items))
+
+    for step, item in [(1, "a"), (1, "b"), (1, "c"), (2, "d")]:
+        queue.submit_item(write_items, step, item)
+    queue.submit(lambda: calls.append("sync"))
+    for item in range(MAX_ITEM_COUNT + 1):
+        queue.submit_item(write_items, 2, item)
+    assert world.run_until(lambda: len(calls) == 6, 10)
+    assert calls[:4] == [(1, ["a"]), (1, ["b", "c"]), (2, ["d"]), "sync"]
+    assert calls[4:] == [(2, list(range(MAX_ITEM_COUNT))), (2, [MAX_ITEM_COUNT])]
+
+
+def test_a_changed_chunk_stays_out_of_a_shared_write(tmp_path):
+    first, changed, last = [(hash_bytes(data), data) for data in (b"a", b"b" * 99_999, b"c")]
+    GradientFiles(DiskDirectory(tmp_path)).append_chunks(1, [first, (changed[0], b"x"), last])
+    gradients = GradientFiles(DiskDirectory(tmp_path))
+    assert gradients.read_chunks(1) == dict([first, last]) and not gradients.has_corrupt_chunk(1)

@@ -6,11 +6,14 @@ Chunks are appended as they arrive, so a file can hold chunks that no record nam
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
+from burstmesh.kernels.selected import kernels
 from burstmesh.memory import retain_buffer
 from burstmesh.runtime import Buffer
 from burstmesh.storage.files import Directory, WriteError, list_numbered_files, rewrite_file
 from burstmesh.storage.frames import (
+    HEADER,
     has_corrupt_frame,
     index_frames,
     read_frame,
@@ -18,9 +21,13 @@ from burstmesh.storage.frames import (
     write_frame,
 )
 from burstmesh.storage.reads import ReadError
+from burstmesh.training.batches import batch_kernels, request_hash
+from burstmesh.training.codec import get_scratch
 
 PREFIX = "gradient-"
 INDEX_CACHE_SIZE = 4
+
+HashedChunks: TypeAlias = Sequence[tuple[bytes, Buffer]]
 
 
 @dataclass
@@ -85,7 +92,15 @@ class GradientFiles:
         return frame.payload if frame and frame.digest == digest else None
 
     def append_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
-        """Append a chunk, which must not change until `sync`. Repeat the call after WriteError."""
+        self.append_chunks(step, [(digest, packed)])
+
+    def append_chunks(self, step: int, chunks: HashedChunks) -> None:
+        """Append each (hash, chunk) in one write. Repeat the call after WriteError.
+
+        A chunk must not change until `sync`. One that already has stays out of the file, where it
+        would hide the later ones.
+        """
+        frames, intact = _join_intact_frames(chunks)
         name = f"{PREFIX}{step}"
         if not (writer := self._writers.get(step)):
             # The chunks of an earlier process stay, because it may have voted for them.
@@ -94,13 +109,14 @@ class GradientFiles:
                 end = max(end, self._returned_ends.get(step, 0))
             self._directory.truncate(name, end)
             writer = self._writers[step] = _Writer(end)
-        offset = writer.end_offset
         try:
-            writer.end_offset = write_frame(self._directory, name, offset, packed, digest)
+            self._directory.write(name, writer.end_offset, frames)
         except WriteError:
             writer.has_failed = True
             raise
-        writer.unsynced_frames.append((offset, digest, packed))
+        for digest, packed in intact:
+            writer.unsynced_frames.append((writer.end_offset, digest, packed))
+            writer.end_offset += HEADER.size + len(packed)
 
     def sync(self, step: int) -> None:
         """Make every appended chunk of `step` durable. Repeat the call after WriteError."""
@@ -158,3 +174,17 @@ class GradientFiles:
         except ReadError:
             return end, False
         return end, True
+
+
+def _join_intact_frames(chunks: HashedChunks) -> tuple[memoryview, HashedChunks]:
+    """Return the frames, in the thread's scratch memory, of the chunks that have their hashes."""
+    frames = get_scratch(sum(HEADER.size + len(packed) for _, packed in chunks)).data
+    offset, hashes = 0, []
+    with batch_kernels():
+        for digest, packed in chunks:
+            HEADER.pack_into(frames, offset, len(packed), digest)
+            offset += HEADER.size + len(packed)
+            kernels.copy_bytes(payload := frames[offset - len(packed) : offset], packed)
+            hashes.append(request_hash([payload]))
+    intact = [chunk for chunk, digest in zip(chunks, hashes, strict=True) if digest == chunk[0]]
+    return (frames, chunks) if len(intact) == len(chunks) else _join_intact_frames(intact)

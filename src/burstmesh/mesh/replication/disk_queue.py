@@ -5,6 +5,7 @@ import logging
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
 from burstmesh.errors import InputError
 from burstmesh.runtime import Runtime
@@ -13,6 +14,10 @@ from burstmesh.storage.files import DiskFullError, WriteError, is_retryable_erro
 RETRY_DELAY_S = 1.0
 MAX_STALE_RETRY_COUNT = 60
 """A descriptor that keeps giving ESTALE never works again, but a new process opens another."""
+MAX_ITEM_COUNT = 8
+"""Of one write, which copies them all."""
+
+ItemT = TypeVar("ItemT")
 
 logger = logging.getLogger(__name__)
 
@@ -29,14 +34,32 @@ class DiskQueue:
         self._jobs: deque[tuple[Callable[[], None], Callable[[], None] | None]] = deque()
         self._is_running = False
         self._stale_count = 0
+        self._open_write: partial[None] | None = None
+        """The last job, if it is of `submit_item` and has not started."""
 
     def submit(self, write: Callable[[], None], on_done: Callable[[], None] | None = None) -> None:
         self._jobs.append((write, on_done))
+        self._open_write = None
         if not self._is_running:
             self._start_batch()
 
+    def submit_item(
+        self, write: Callable[[int, list[ItemT]], None], step: int, item: ItemT
+    ) -> None:
+        """Consecutive items that wait for the same `write` and `step` share one call."""
+        last, is_waiting = self._open_write, self._is_running
+        if (
+            last
+            and (last.func, last.args[0]) == (write, step)
+            and len(last.args[1]) < MAX_ITEM_COUNT
+        ):
+            last.args[1].append(item)
+        else:
+            self.submit(job := partial(write, step, [item]))
+            self._open_write = job if is_waiting else None
+
     def _start_batch(self) -> None:
-        self._is_running = bool(self._jobs)
+        self._is_running, self._open_write = bool(self._jobs), None
         writes = []
         for write, on_done in self._jobs:
             writes.append(write)

@@ -237,7 +237,7 @@ class Replica:
         if step >= self.step and not self.fault and self.get_chunk(step, digest) is None:
             self._chunks.setdefault(step, {})[digest] = packed
             if step <= self.step + 1:
-                self._disk.submit(partial(self._write_chunk, step, digest, packed))
+                self._write_chunk(step, digest, packed)
 
     def measure_ahead(self, chunk: Chunk, digests: tuple[bytes, ...]) -> None:
         """Start on the gradient norm while other chunks are still arriving."""
@@ -427,8 +427,7 @@ class Replica:
 
     def _write_chunk(self, step: int, digest: bytes, packed: Buffer) -> None:
         """A chunk that has changed stays out of the file. Its step's sync reports the fault."""
-        if hash_bytes(packed) == digest:
-            self._store.gradients.append_chunk(step, digest, packed)
+        self._disk.submit_item(self._store.gradients.append_chunks, step, (digest, packed))
 
     def _write_snapshot(self) -> None:
         """The file gets its name only if it reads back with the hashes of the committed state."""
@@ -450,7 +449,7 @@ class Replica:
             del self.recent_records[min(self.recent_records)]
         for step in range(max(self.step + 2, record.step + 1), record.step + 3):
             for digest, packed in self._chunks.get(step, {}).items():
-                self._disk.submit(partial(self._write_chunk, step, digest, packed))
+                self._write_chunk(step, digest, packed)
         self._move_head(ChainHead.from_record(record), record.amendments)
         self._listener.handle_commit(record)
 
