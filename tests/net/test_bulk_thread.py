@@ -203,3 +203,16 @@ async def test_frames_that_were_read_ahead_arrive_before_the_error(is_corrupt):
             receiver.connection.start_receive(buffer, 1 << 20)
             received += buffer[: receiver.connection.finish_receive(buffer)]
     assert received == data
+
+
+@run_on_loop
+async def test_frames_that_share_a_write_arrive_and_are_confirmed_in_order():
+    a, b, sent_indices = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"]), []
+    link, generator = await open_bulk_link(a, b, 1), random.Random(0)
+    sizes = generator.choices([1, 999, RECORD_BYTES, 20_000, 175_000, len(PAYLOAD)], k=200)
+    expected = [(Note(index), PAYLOAD[-size:]) for index, size in enumerate(sizes)]
+    for index, (note, payload) in enumerate(expected):
+        link.send(note, payload, partial(sent_indices.append, index))
+    await wait_until(lambda: len(b.messages) == len(sent_indices) == len(sizes))
+    assert b.messages == expected and sent_indices == list(range(len(sizes)))
+    assert not link.queued_bytes

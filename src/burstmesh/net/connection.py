@@ -7,11 +7,13 @@ import socket
 import ssl
 import threading
 from array import array
+from collections import deque
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from burstmesh.kernels.selected import kernels
+from burstmesh.memory import Bytes
 from burstmesh.net import openssl, sockets
 from burstmesh.net.credential import Revocations
 from burstmesh.net.frames import FrameParser, WireProtocol
@@ -22,11 +24,19 @@ BATCH_BYTES = 1 << 17
 direction."""
 RECORD_BYTES = 1 << 14
 """The most content in one TLS record. A transfer of less keeps the GIL."""
+_SENT_PART_COUNT = 12
+"""The buffers of one kernel call."""
 _MIN_LOW_WATER_BYTES = 1 << 16
 """Below this, changing SO_RCVLOWAT costs more than the wake-ups that it saves."""
+_MAX_LOW_WATER_BYTES = 1 << 19
+"""About one chunk. Unread bytes take their size from TCP's window."""
+READ_AHEAD_BYTES = 1 << 21
+"""Without this, a stream with a backlog would get one frame for each wait for the GIL."""
 
-_EMPTY = np.empty(0, np.uint8)
+_EMPTY: Bytes = np.empty(0, np.uint8)
 _thread_state = threading.local()
+_spare_buffers: deque[Bytes] = deque(maxlen=32)
+"""For reading ahead. Most reads leave theirs unused, and a large `malloc` is slow on a peer."""
 
 
 def _get_scratch(transfer_bytes: int) -> memoryview:
@@ -137,9 +147,9 @@ class Connection:
         return sockets.count_unacknowledged_bytes(self.socket)
 
     def start_send(self) -> None:
-        head, payload, *_ = *self._unsent, b"", b""
-        arguments = self._list_arguments(self._sending, len(payload) or len(head) - 1)
-        kernels.send_bytes(*arguments, head, payload)
+        parts = self._unsent[:_SENT_PART_COUNT]
+        arguments = self._list_arguments(self._sending, sum(map(len, parts)) - 1)
+        kernels.send_bytes(*arguments, *parts, *[b""] * (_SENT_PART_COUNT - len(parts)))
 
     def finish_send(self) -> None:
         count, unsent = _check_transfer(self._sending), self._unsent
@@ -148,10 +158,13 @@ class Connection:
         if count:
             unsent[0] = memoryview(unsent[0])[count:]
 
-    def start_receive(self, buffer: memoryview, read_ahead_bytes: int = 0) -> None:
-        """Once `buffer` is full, up to `read_ahead_bytes` go to `received_data`."""
+    def start_receive(self, buffer: memoryview, reads_ahead: bool = False) -> None:
+        """Once `buffer` is full, `reads_ahead` puts further bytes in `received_data`."""
         if not self.received_data and self._receiving[1] in (0, errno.EAGAIN):
-            self._read_ahead = np.empty(read_ahead_bytes, np.uint8) if read_ahead_bytes else _EMPTY
+            if reads_ahead:
+                self._read_ahead = (
+                    _spare_buffers.pop() if _spare_buffers else np.empty(READ_AHEAD_BYTES, np.uint8)
+                )
             arguments = self._list_arguments(self._receiving, len(buffer))
             kernels.receive_bytes(*arguments, buffer, self._read_ahead)
 
@@ -162,12 +175,18 @@ class Connection:
                 self._receiving[1] = 0
             buffer[: len(data)] = data
             self.received_data = self.received_data[len(data) :] or b""
+            self._release_read_ahead()
             return len(data)
         count, self._receiving[0] = self._receiving[0], 0
         if count > len(buffer):
             self.received_data = self._read_ahead.data[: count - len(buffer)]
-        self._read_ahead = _EMPTY
+        self._release_read_ahead()
         return min(count, len(buffer)) or _check_transfer(self._receiving)
+
+    def _release_read_ahead(self) -> None:
+        if self._read_ahead.size and not self.received_data:
+            _spare_buffers.append(self._read_ahead)
+            self._read_ahead = _EMPTY
 
     def receive_into(self, buffer: memoryview) -> int:
         self.start_receive(buffer)
@@ -256,9 +275,9 @@ class TlsConnection(Connection):
                 super().queue_parts(self._outgoing.read())
         super().queue_parts(self._outgoing.read())
 
-    def start_receive(self, buffer: memoryview, read_ahead_bytes: int = 0) -> None:
+    def start_receive(self, buffer: memoryview, reads_ahead: bool = False) -> None:
         if self._handle:
-            super().start_receive(buffer, read_ahead_bytes)
+            super().start_receive(buffer, reads_ahead)
 
     def finish_receive(self, buffer: memoryview) -> int:
         if self._handle:
@@ -284,8 +303,8 @@ class TlsConnection(Connection):
         self._incoming.write(scratch[: super().finish_receive(scratch)])
 
     def _set_low_water_mark(self, expected_bytes: int) -> None:
-        """Make the socket readable only when a batch of the `expected_bytes` has arrived."""
-        byte_count = min(expected_bytes, BATCH_BYTES)
+        """Make the socket readable only when most of the `expected_bytes` have arrived."""
+        byte_count = min(expected_bytes, _MAX_LOW_WATER_BYTES)
         byte_count = byte_count if byte_count >= _MIN_LOW_WATER_BYTES else 1
         if byte_count != self._low_water_bytes:
             self._low_water_bytes = byte_count

@@ -18,7 +18,7 @@ from burstmesh.memory import (
     was_receiving_paused,
 )
 from burstmesh.net.bulk_thread import BulkThread, Transfer
-from burstmesh.net.connection import BATCH_BYTES, RECORD_BYTES, Connection, TlsConnection
+from burstmesh.net.connection import RECORD_BYTES, Connection, TlsConnection
 from burstmesh.net.frames import KEEPALIVE_FRAME, FrameParser
 from burstmesh.runtime import Buffer, Priority
 
@@ -26,9 +26,7 @@ TURN_BYTES = 1 << 20
 """What one stream may read or write before its loop serves the others."""
 MIN_READ_COST_BYTES = 1 << 10
 """What a smaller read or frame is charged, so that limits on bytes also bound messages."""
-READ_AHEAD_BYTES = 1 << 21
-"""Without this, a stream with a backlog would get one frame for each wait for the GIL."""
-MAX_UNDELIVERED_BYTES = 1 << 22
+MAX_UNDELIVERED_BYTES = 1 << 23
 """A reader pauses when this much of its stream waits for the event thread."""
 
 NO_BYTES = memoryview(b"")
@@ -120,7 +118,7 @@ class FrameReader(_Direction):
         """If so, it pauses while neither the memory budget nor the disk has room."""
         self._parser = parser
         self._is_reading = False
-        self._frame_count = self._read_ahead_bytes = 0
+        self._frame_count = 0
         self._delivered_position = 0
         """Only the event thread changes this."""
 
@@ -151,7 +149,9 @@ class FrameReader(_Direction):
             is_copy = bool(connection.received_data)
             if is_long := len(buffer) >= RECORD_BYTES and not is_copy:
                 yield True
-            connection.start_receive(buffer, self._read_ahead_bytes if is_long else 0)
+            # The copy from that buffer holds the GIL, so it must not touch a spill file.
+            reads_ahead = is_long and self.loop is not self._link.loop and not has_spill_files()
+            connection.start_receive(buffer, reads_ahead)
             if is_long:
                 yield True
             try:
@@ -160,14 +160,6 @@ class FrameReader(_Direction):
                 self.stop_reading()
                 self._call_link(self._link.handle_error, error)
                 return
-            if is_long and self.loop is not self._link.loop:
-                # The copy from that buffer holds the GIL, so it must not touch a spill file.
-                has_backlog = count > BATCH_BYTES and (
-                    connection.received_data or not connection.is_drained
-                )
-                self._read_ahead_bytes = (
-                    READ_AHEAD_BYTES if has_backlog and not has_spill_files() else 0
-                )
             self.byte_count += count
             budget -= MIN_READ_COST_BYTES if is_copy else max(count, MIN_READ_COST_BYTES)
             if frame:
@@ -196,6 +188,8 @@ class FrameWriter(_Direction):
         self.queues: list[FrameQueue] = []
         self.flushed_payload_bytes = 0
         self._taken_bytes = self._taken_payload_bytes = 0
+        self._write_bytes = 0
+        """What the socket will probably accept in the next write."""
         self._is_waiting = self._has_written = False
         self._head, self._payload = b"", NO_BYTES
         self._on_sent: list[Callable[[], None]] = []
@@ -229,7 +223,7 @@ class FrameWriter(_Direction):
                 self._schedule_call(self.write_frames)
                 return
             try:
-                if not (connection.unsent_bytes or self._queue_next_part()):
+                if not (connection.unsent_bytes or self._queue_parts()):
                     break
                 if is_long := (unsent_bytes := connection.unsent_bytes) > RECORD_BYTES:
                     yield True
@@ -243,6 +237,7 @@ class FrameWriter(_Direction):
                 return
             self.byte_count = max(self.byte_count, self._taken_bytes - connection.unsent_bytes)
             budget -= unsent_bytes
+            self._write_bytes = 0 if connection.is_full else 2 * unsent_bytes
             if connection.is_full:
                 if not self._is_waiting:
                     self._is_waiting = True
@@ -251,9 +246,19 @@ class FrameWriter(_Direction):
         if self._is_waiting:
             self.stop_writing()
 
-    def _queue_next_part(self) -> bool:
-        """Call this once the connection is flushed. Return False if nothing is left to send."""
+    def _queue_parts(self) -> bool:
+        """Call this once the connection is flushed. Return False if nothing is left to send.
+
+        The bulk thread waits for the GIL after each write, so there one has several frames.
+        """
         self._finish_write()
+        is_bulk, first_byte = self.loop is not self._link.loop, self._taken_bytes
+        stop_byte = first_byte + is_bulk * min(self._write_bytes, self._connection.part_bytes)
+        while self._queue_next_part() and self._taken_bytes < stop_byte:
+            pass
+        return self._taken_bytes > first_byte
+
+    def _queue_next_part(self) -> bool:
         if not (self._head or self._payload or self._take_frames()):
             return False
         head, part = self._head, self._payload[: self._connection.part_bytes]
@@ -282,11 +287,10 @@ class FrameWriter(_Direction):
         return size > 0
 
     def _finish_write(self) -> None:
+        """Only the last frame can be unfinished."""
         self.flushed_payload_bytes = self._taken_payload_bytes
-        if self._on_sent and not (self._head or self._payload):
-            for on_sent in self._on_sent:
-                self._link.loop.call_soon_threadsafe(self._link.run_sent_callback, on_sent)
-            self._on_sent.clear()
+        while len(self._on_sent) > bool(self._payload):
+            self._link.loop.call_soon_threadsafe(self._link.run_sent_callback, self._on_sent.pop(0))
 
 
 class Stream:

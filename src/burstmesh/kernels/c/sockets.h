@@ -19,7 +19,7 @@ typedef struct { /* In the order of FUNCTION_NAMES in net/openssl.py. */
     void (*ERR_clear_error)(void);
 } OpenSsl;
 
-enum { SSL_READING = 3, BIO_CTRL_INFO = 3, MAX_TRANSFER_BYTES = 1 << 30 };
+enum { SSL_READING = 3, BIO_CTRL_INFO = 3, MAX_TRANSFER_BYTES = 1 << 30, SENT_PARTS = 12 };
 
 typedef struct {
     int64_t byte_count;   /* Of the caller's bytes. */
@@ -76,15 +76,16 @@ KERNEL(receive_bytes, "LbiiBBB") {
     RETURN(0);
 }
 
-/* (..., head, payload). Ciphertext that the socket refuses stays in the BIO, for the next call. */
-KERNEL(send_bytes, "LbiiBbb") {
+/* (..., SENT_PARTS buffers). Ciphertext that the socket refuses stays in the BIO, for the next call. */
+KERNEL(send_bytes, "LbiiB" "bbbbbbbbbbbb") {
     PARSE_CONNECTION();
-    struct iovec parts[2] = {{arguments[5].data, arguments[5].size}, {arguments[6].data, arguments[6].size}};
+    struct iovec parts[SENT_PARTS], *part = parts, *const last = parts + SENT_PARTS - 1;
+    FOR(i, SENT_PARTS) parts[i] = (struct iovec){arguments[5 + i].data, arguments[5 + i].size};
     void *bio = session ? openssl->SSL_get_wbio(session) : NULL;
     while (!transfer->error_number) {
         char *ciphertext;
         int64_t pending = bio ? openssl->BIO_ctrl(bio, BIO_CTRL_INFO, 0, &ciphertext) : 0, count;
-        struct iovec *part = parts + !parts[0].iov_len;
+        while (!part->iov_len && part < last) part++;
         if (pending && (!part->iov_len || 2 * pending >= scratch_size)) {
             count = send(descriptor, ciphertext, MIN(pending, scratch_size), MSG_DONTWAIT | MSG_NOSIGNAL);
             openssl->BIO_read(bio, scratch, check_socket_result(transfer, count));
@@ -92,14 +93,14 @@ KERNEL(send_bytes, "LbiiBbb") {
         }
         if (!part->iov_len) break;
         if (!session) {
-            struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2};
+            struct msghdr message = {.msg_iov = part, .msg_iovlen = last + 1 - part};
             count = check_socket_result(transfer, sendmsg(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL));
         } else if ((count = openssl->SSL_write(session, part->iov_base, MIN((int64_t)part->iov_len, scratch_size / 2))) <= 0) {
             store_tls_error(transfer, openssl);
         }
-        for (; count > 0; part++) {
-            int64_t taken = MIN(count, (int64_t)part->iov_len);
-            part->iov_base = (char *)part->iov_base + taken, part->iov_len -= taken;
+        for (struct iovec *sent = part; count > 0; sent++) {
+            int64_t taken = MIN(count, (int64_t)sent->iov_len);
+            sent->iov_base = (char *)sent->iov_base + taken, sent->iov_len -= taken;
             transfer->byte_count += taken, count -= taken;
         }
     }
