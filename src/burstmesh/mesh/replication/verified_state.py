@@ -32,8 +32,8 @@ from burstmesh.training.state import TrainingState
 from burstmesh.training.transition import Transition
 from burstmesh.training.versions import WeightVersion
 
-QUEUE_COUNT = 3
-"""The threads of a pass. With the delta encoders, they leave the event thread one of 8 cores."""
+QUEUE_COUNT = 6
+"""The threads of a pass. On a busy peer, each waits for the GIL longer than a chunk takes."""
 DIRECTION_QUEUE_COUNT = 7
 """The threads that compute Muon's directions. Those of a preview join them while they wait."""
 CHANGED_CHUNK_FAULT = "a gradient chunk has changed in memory"
