@@ -6,8 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from burstmesh.errors import InvariantError, ProtocolError
-from burstmesh.mesh.messages import MeshMessage
-from burstmesh.net.frames import HEADER, KEEPALIVE_FRAME, FrameParser, WireProtocol
+from burstmesh.mesh.consensus.paxos import Accepted, Ballot
+from burstmesh.mesh.messages import REPEATED_FIELDS, Heartbeat, LinkReport, MeshMessage, VoteReport
+from burstmesh.net.frames import HEADER, KEEPALIVE_FRAME, FieldHistory, FrameParser, WireProtocol
 from burstmesh.net.handshake import HANDSHAKE
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.messages import POOL_PROTOCOL
@@ -96,3 +97,45 @@ def test_length_outside_the_limits_is_refused(lengths):
 def test_sending_beyond_the_limits_is_a_bug():
     with pytest.raises(InvariantError, match="301 bytes"):
         PROTOCOL.encode_head(Note("", ShardSet()), 301)
+
+
+@given(st.sets(st.integers(0, 9000), max_size=20))
+def test_a_sparse_set_is_restored_from_few_bytes(indices):
+    protocol, note = WireProtocol("test", Note), Note("", ShardSet.from_indices(indices))
+    encoded = protocol.encode_head(note)[HEADER.size :]
+    assert protocol.decode_message(encoded) == note
+    assert len(encoded) <= 30 + 3 * len(indices) or max(indices) >= 8192
+
+
+@pytest.mark.parametrize("indices", [[-1], [8192], [1 << 60], [1.0], [None], "1"])
+def test_an_invalid_list_of_indices_is_refused(indices):
+    with pytest.raises(ProtocolError):
+        PROTOCOL.decode_message(
+            msgspec.msgpack.encode({"type": "Note", "text": "", "shards": indices})
+        )
+
+
+MESH_PROTOCOL = WireProtocol("mesh", MeshMessage, repeated_fields=REPEATED_FIELDS)
+name_lists = st.lists(st.sampled_from("ab"), max_size=2).map(tuple)
+incarnations = st.dictionaries(st.sampled_from("ab"), st.integers(1, 2))
+mesh_messages = st.builds(
+    lambda names, known: Heartbeat(links=LinkReport(1, names), vote=VoteReport(0, known)),
+    name_lists,
+    incarnations,
+) | st.builds(lambda known: Accepted(known, Ballot(), 1, b""), incarnations)
+
+
+@given(st.lists(mesh_messages, max_size=12))
+def test_repeated_fields_are_restored(messages):
+    sent, received = FieldHistory(REPEATED_FIELDS), FieldHistory(REPEATED_FIELDS)
+    for message in messages:
+        encoded = MESH_PROTOCOL.encode_head(message, 0, sent)[HEADER.size :]
+        assert MESH_PROTOCOL.decode_message(encoded, received) == message
+
+
+def test_a_field_cannot_be_omitted_before_it_has_been_sent():
+    message, sent = Accepted({"a": 1}, Ballot(), 1, b""), FieldHistory(REPEATED_FIELDS)
+    first, second = (MESH_PROTOCOL.encode_head(message, 0, sent) for _ in range(2))
+    assert len(second) < len(first)
+    with pytest.raises(ProtocolError, match="cannot omit incarnations"):
+        MESH_PROTOCOL.decode_message(second[HEADER.size :], FieldHistory(REPEATED_FIELDS))

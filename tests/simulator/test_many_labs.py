@@ -5,11 +5,13 @@ from functools import partial
 
 import pytest
 
+from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.heartbeat_sender import FOLLOWERS_PER_TICK
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
 from burstmesh.mesh.planning.link_probe import PaddingSender
 from burstmesh.mesh.ticker import MIN_TICK_INTERVAL_S
+from tests.support.control_traffic import ControlTraffic
 from tests.support.lab_model import Lab, ModelMesh
 
 
@@ -46,6 +48,19 @@ def test_mesh_commits_through_a_killed_leader_with_few_heartbeats():
     leader.stop()
     mesh.run_steps(1)
     assert mesh.plans[mesh.step].version[0].leader != leader.name
+
+
+def test_messages_between_two_followers_do_not_grow_with_the_members(monkeypatch):
+    """Their number is linear in the members, by the previous test, and so their bytes are."""
+    traffic, message_bytes = ControlTraffic(monkeypatch), []
+    for member_count in (6, 24):
+        mesh = create_mesh(member_count)
+        mesh.run_steps(2)
+        traffic.messages.clear()
+        mesh.run_steps(1)
+        message_bytes.append(traffic.get_max_sizes(excluded_name=find_leader(mesh).name))
+    for message_type in (Heartbeat, Accepted):  # A list of names would add 4 bytes a member.
+        assert message_bytes[1][message_type] - message_bytes[0][message_type] < 24 - 6
 
 
 @pytest.mark.parametrize("member_count", [4, 16])

@@ -3,6 +3,7 @@
 A link to the leader carries one in each tick of its slower end. Two followers exchange fewer, so
 that a follower's rate does not grow with the members. A change on which the recipient must act
 leaves at once. Each heartbeat announces the next, and the recipient's timeout follows from that.
+A heartbeat to a follower does not grow with the members: see also `REPEATED_FIELDS`.
 """
 
 import math
@@ -63,9 +64,12 @@ class HeartbeatSender:
             interval_s *= 1 if is_to_leader or heartbeat.vote.ballot else follower_tick_count
             self._announcements[name] = _Announcement(urgent_fields, links.sent_at + interval_s)
             report = replace(links, interval_s=interval_s, delay_s=neighbors.get_delay_s(name))
-            # Only a leader needs the receipts of other labs' sums, which show it the late links.
-            steps = heartbeat.steps if is_to_leader else self._build_step_reports(name)
-            neighbors.send(name, replace(heartbeat, links=report, steps=steps))
+            message = replace(heartbeat, links=report)
+            if not is_to_leader:  # Only a leader needs the state of the links to other members.
+                backlog = (name,) if name in backlogged_names else ()
+                speed = replace(heartbeat.speed, backlogged_members=backlog)
+                message = replace(message, speed=speed, steps=self._build_step_reports(name))
+            neighbors.send(name, message)
 
 
 def _get_broadcast_fields(heartbeat: Heartbeat) -> tuple[object, ...]:

@@ -16,7 +16,7 @@ from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.norm_summary import NormSummary, RepetitionResult
 from burstmesh.training.partial import StepId
 from burstmesh.training.record import ControlEntry, SlotId
-from burstmesh.training.shards import ChunkSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 
 ShardRange: TypeAlias = tuple[Index, Index]
 """The start and stop of consecutive shard indices."""
@@ -234,7 +234,7 @@ class SpeedReport(_Report, frozen=True):
     lan_bytes_per_s: float | None = None
     cpu: CpuReport | None = None
     backlogged_members: tuple[str, ...] = ()
-    """Those for which data is waiting."""
+    """Those for which data is waiting. Only a leader hears of others than itself."""
     is_probed: bool = False
     """This process has completed a probe of its links."""
     probe: ProbeRequest | None = None
@@ -376,8 +376,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     membership: MembershipReport = MembershipReport()
     pool: PoolReport = PoolReport()
     steps: dict[int, StepReport] = msgspec.field(default_factory=dict)
-    awaited_senders: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
-    """By step, the labs whose sums the peer lacks for the chunks that it owns."""
+    awaited_senders: dict[int, ShardSet] = msgspec.field(default_factory=dict)
+    """By step, the indices of the members whose sums the peer lacks for the chunks that it owns."""
     faults: FaultReport = FaultReport()
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
@@ -492,3 +492,14 @@ MeshMessage: TypeAlias = (
     | paxos.Recover
     | paxos.RecoverReply
 )
+
+REPEATED_FIELDS = (
+    (Heartbeat, "links.live_members"),
+    (Heartbeat, "links.relay_names"),
+    (Heartbeat, "links.loss_limited_names"),
+    (Heartbeat, "vote.incarnations"),
+    (Heartbeat, "check_results"),
+    (paxos.Accept, "incarnations"),
+    (paxos.Accepted, "incarnations"),
+)
+"""See `WireProtocol`. These types must never have a payload."""

@@ -58,6 +58,7 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import StepRecord
+from burstmesh.training.shards import ShardSet
 
 
 class MeshNode:
@@ -348,8 +349,13 @@ class MeshNode:
         self.leadership.update_role(peers)
         if heartbeat.vote.ballot or self.consensus.ballot:  # Nothing has changed for a follower.
             heartbeat = self._build_heartbeat()
+        name, indices = self.settings.name, {n: i for i, n in enumerate(self.membership.names)}
         awaited_senders = {
-            step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
+            step: ShardSet.from_indices(
+                indices[sender]
+                for sender in list_awaited_senders(plan, name, heartbeat.steps[step])
+                if sender in indices
+            )
             for step, plan in self.steps.get_plans().items()
             if step in heartbeat.steps
         }

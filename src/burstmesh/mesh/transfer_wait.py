@@ -29,7 +29,8 @@ def find_transfer_wait(node: MeshNode) -> TransferWait | None:
         if missing_mask & (finished_mask := heartbeat.get_finished_mask(step)):
             links.add((owner, own_name))
         if missing_mask & ~finished_mask:
-            senders = heartbeat.awaited_senders.get(step, ())
+            indices = heartbeat.awaited_senders.get(step, ())
+            senders = tuple(name for i, name in enumerate(node.membership.names) if i in indices)
             if owner == own_name:
                 senders = list_awaited_senders(plan, owner, own_report)
             links |= {(sender, owner) for sender in contributors.intersection(senders) - {owner}}

@@ -23,7 +23,7 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.bulk_thread import BulkThread
 from burstmesh.net.connection import Connection, RemoteCertificate
 from burstmesh.net.credential import CredentialUpdate
-from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_update
+from burstmesh.net.frames import FieldHistory, FrameParser, WireProtocol, encode_credential_update
 from burstmesh.net.sockets import (
     avoid_bbr,
     count_arrived_bytes,
@@ -92,6 +92,7 @@ class SocketLink:
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._on_close = on_close
         self._messages, self._payloads = FrameQueue(), FrameQueue()
+        self._history = FieldHistory(protocol.repeated_fields)
         self._payload_streams: list[Stream] = []
         self._bulk_thread = bulk_thread
         """None if the streams stay on the event thread."""
@@ -180,7 +181,8 @@ class SocketLink:
     ) -> None:
         if self.close_reason is None:
             view = NO_BYTES if payload is None else memoryview(payload).cast("B")
-            frame = Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
+            history = None if view or priority else self._history  # Those frames are reordered.
+            frame = Frame(self.protocol.encode_head(message, len(view), history), view, on_sent)
             self._queue_frame(frame, priority)
 
     def _queue_frame(self, frame: Frame, priority: Priority) -> None:

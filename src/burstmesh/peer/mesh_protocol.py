@@ -6,7 +6,7 @@ from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
 )
 from burstmesh.mesh.consensus.membership import Members
-from burstmesh.mesh.messages import MeshMessage
+from burstmesh.mesh.messages import REPEATED_FIELDS, MeshMessage
 from burstmesh.model.function_sample import compare_handshake_sample, encode_handshake_sample
 from burstmesh.model.layout import Layout
 from burstmesh.net.frames import WireProtocol
@@ -49,6 +49,7 @@ def build_mesh_protocol(
         max_message_bytes=MAX_MESSAGE_BYTES,
         fields=fields,
         timeout_s=LINK_TIMEOUT_S,
+        repeated_fields=REPEATED_FIELDS,
         sample=encode_handshake_sample(identity.run),
         compare_sample=partial(compare_handshake_sample, identity.run),
     )
