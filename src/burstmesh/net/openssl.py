@@ -2,8 +2,8 @@
 
 `ssl` releases the GIL for each TLS record of 16 KiB, and getting it back takes far longer than the
 record does (journal/peer-data-path.md). No library offers a call for many records, so this uses a
-private pointer. Where that is out of reach, as in the Pythons that uv installs, `ssl` does the work
-as it does in every handshake: refusing such a Python would be worse than half the rate.
+private pointer. Where that is out of reach, as with a statically linked OpenSSL, `ssl` does the
+work, as in every handshake: refusing such a Python would be worse than half the rate.
 """
 
 import _ssl
