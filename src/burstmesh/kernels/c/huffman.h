@@ -1,12 +1,13 @@
 /* The entropy coder of weight deltas and of sums between peers. A library's would release the GIL
  * for each payload, and could not be in a batch of kernels (journal/peer-data-path.md).
  *
- * Each block of bytes begins with its kind. A Huffman block continues with a nibble for the length
- * of each byte's canonical code, the 16-bit size of each stream, the streams and 8 bytes of padding.
+ * Each block of bytes begins with its kind. A Huffman block continues with the 16-bit size of each
+ * stream, a bit for each byte that occurs, a nibble for the length of each one's canonical code, the
+ * streams and 8 bytes of padding.
  * A stream codes a quarter of the block, from its lowest bit on. The last one has the remainder too.
  */
 enum { CODER_BLOCK_BYTES = 1 << 17, MAX_CODE_BITS = 11, CODE_COUNT = 1 << MAX_CODE_BITS };
-enum { STREAM_COUNT = 4, CODES_PER_WORD = 5, CODER_HEADER_BYTES = 128 + 2 * STREAM_COUNT };
+enum { STREAM_COUNT = 4, CODES_PER_WORD = 5, CODER_HEADER_BYTES = 2 * STREAM_COUNT + 32 };
 enum { RAW_BLOCK, CONSTANT_BLOCK, HUFFMAN_BLOCK };
 typedef uint16_t Word16 __attribute__((aligned(1), may_alias));
 typedef uint32_t Word32 __attribute__((aligned(1), may_alias));
@@ -66,13 +67,19 @@ static uint8_t *encode_block(uint8_t *output, const uint8_t *input, int size) {
     FOR(byte, 256) counts[0][byte] += counts[1][byte] + counts[2][byte] + counts[3][byte];
     const int64_t bit_count = find_code_lengths(counts[0], size, lengths);
     if (!bit_count) return output[0] = CONSTANT_BLOCK, output[1] = input[0], output + 2;
-    if (CODER_HEADER_BYTES + bit_count / 8 + STREAM_COUNT + 8 >= size)
+    int code_count = 0;
+    FOR(byte, 256) code_count += lengths[byte] > 0;
+    const int header_bytes = CODER_HEADER_BYTES + (code_count + 1) / 2;
+    if (header_bytes + bit_count / 8 + STREAM_COUNT + 8 >= size)
         return *output++ = RAW_BLOCK, (uint8_t *)memcpy(output, input, size) + size;
     *output++ = HUFFMAN_BLOCK;
     assign_codes(lengths, codes);
-    FOR(i, 128) output[i] = lengths[2 * i] | lengths[2 * i + 1] << 4;
-    Word16 *stream_sizes = (Word16 *)(output + 128);
-    output += CODER_HEADER_BYTES;
+    Word16 *stream_sizes = memset(output, 0, header_bytes);
+    for (int byte = 0, index = 0; byte < 256; index += lengths[byte++] > 0) {
+        output[2 * STREAM_COUNT + byte / 8] |= (lengths[byte] > 0) << byte % 8;
+        output[CODER_HEADER_BYTES + index / 2] |= lengths[byte] << index % 2 * 4;
+    }
+    output += header_bytes;
     FOR(stream, STREAM_COUNT) {
         const uint8_t *start = output;
         const uint8_t *end = input + size / STREAM_COUNT + (stream == STREAM_COUNT - 1) * (size % STREAM_COUNT);
@@ -94,13 +101,17 @@ static const uint8_t *decode_block(uint8_t *output, int size, const uint8_t *inp
     if (kind == RAW_BLOCK && end - input >= size) return memcpy(output, input, size), input + size;
     if (kind == CONSTANT_BLOCK && input < end) return memset(output, *input, size), input + 1;
     if (kind != HUFFMAN_BLOCK || end - input < CODER_HEADER_BYTES) return NULL;
-    uint8_t lengths[256];
+    uint8_t lengths[256] = {0};
     uint32_t codes[256];
     uint16_t table[CODE_COUNT]; /* By the next bits: a byte, above its code's length. */
-    FOR(byte, 256) lengths[byte] = input[byte / 2] >> byte % 2 * 4 & 15;
+    int code_count = 0;
+    FOR(byte, 256) if (input[2 * STREAM_COUNT + byte / 8] >> byte % 8 & 1) {
+        if (end - input <= CODER_HEADER_BYTES + code_count / 2) return NULL;
+        lengths[byte] = input[CODER_HEADER_BYTES + code_count / 2] >> code_count % 2 * 4 & 15, code_count++;
+    }
     uint64_t positions[STREAM_COUNT], stops[STREAM_COUNT], last = 0;
-    FOR(i, STREAM_COUNT) positions[i] = 8 * last, stops[i] = last += ((const Word16 *)(input + 128))[i];
-    input += CODER_HEADER_BYTES;
+    FOR(i, STREAM_COUNT) positions[i] = 8 * last, stops[i] = last += ((const Word16 *)input)[i];
+    input += CODER_HEADER_BYTES + (code_count + 1) / 2;
     if (!assign_codes(lengths, codes) || last + 8 > (uint64_t)(end - input)) return NULL;
     FOR(byte, 256) if (lengths[byte])
         FOR_RANGE(bits, codes[byte], CODE_COUNT, 1 << lengths[byte]) table[bits] = byte << 8 | lengths[byte];
