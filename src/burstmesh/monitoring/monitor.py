@@ -198,7 +198,7 @@ class Monitor:
         is_contradicted = bool(node.list_unresolved_contradictions())
         is_impaired = is_impaired or was_receiving_paused() or is_contradicted
         evaluated = self._get_evaluated_record()
-        lagging = node.leadership.find_lagging_labs(node.get_peers())
+        lagging = node.leadership.find_lagging_labs(peers := node.get_peers())
         step_s = compute_typical_step_s([step.duration_s for step in self._recent_steps])
         return PeerStatus(
             name=node.settings.name,
@@ -229,7 +229,8 @@ class Monitor:
             seconds_since_commit=time.monotonic() - self._committed_at,
             membership_step=node.membership.step,
             members=[
-                self._get_member_status(name, lagging.get(name)) for name in node.membership.names
+                self._get_member_status(name, peers, lagging.get(name))
+                for name in node.membership.names
             ],
             approvals=_get_approval_status(node, self.get_upgrade_offers()),
             pool=msgspec.to_builtins(self._pool.get_status()),
@@ -347,8 +348,10 @@ class Monitor:
             return "recovering" if consensus.is_member else "observer"
         return "leader" if consensus.is_leader else "candidate" if consensus.ballot else "follower"
 
-    def _get_member_status(self, name: str, shortfall: Shortfall | None) -> MemberStatus:
-        heartbeat = (peers := self._node.get_peers()).get(name)
+    def _get_member_status(
+        self, name: str, peers: dict[str, Heartbeat], shortfall: Shortfall | None
+    ) -> MemberStatus:
+        heartbeat = peers.get(name)
         uplink, downlink = get_link_capacities(heartbeat, peers) if heartbeat else (None, None)
         plan = self._node.steps.get_plans().get(self._node.replica.step)
         usage = heartbeat.pool.usage if heartbeat else None
