@@ -61,7 +61,8 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
     if node.contribution.are_weights_disputed:
         return "another lab to confirm this peer's weights digest, which one has contradicted"
     if node.leadership.leader is None:
-        return "the election of a leader"
+        names = [name for name, h in node.neighbors.reachable.items() if h.faults.fault_count]
+        return "the election of a leader" + f"; faults of {', '.join(names)}" * bool(names)
     return _describe_step_wait(node, pool_wait)
 
 
