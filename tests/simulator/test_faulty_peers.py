@@ -364,6 +364,8 @@ def test_owner_detects_its_miscomputation(member_count, is_leader, function_name
 
     def merge_wrongly(partials, size):
         total = merge_partials(partials, size)
+        if wrong_totals:  # A later job of the same batch.
+            return total
         wrong_totals.append(replace(total, packed=change_one_value(total.packed, size)))
         simulation.checker.record_memory_fault(peer)
         return wrong_totals[-1]
@@ -446,7 +448,12 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
             for _ in range(20):
                 simulation.world.run_until(lambda: False, 0.7)
                 state = others[0].describe_state()
-                assert "this peer's weights digest" in state or f"missing {peer.name}" in state
+                causes = (
+                    "this peer's weights digest",
+                    f"missing {peer.name}",
+                    f"faults of {peer.name}",
+                )
+                assert any(cause in state for cause in causes)
         else:
             assert "confirm this peer's weights digest" in others[0].describe_state()
     else:

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from burstmesh.mesh.planning.cpu_meter import CpuMeter
+from burstmesh.mesh.planning.repair import StepRepair
 from burstmesh.testbed.memory_faults import flip_bit
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -171,6 +172,7 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it(caplog
 def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault, monkeypatch):
     """The slowdown only prolongs the evaluation, so it is hidden from the planner."""
     monkeypatch.setattr(CpuMeter, "add_sample", lambda *arguments: None)
+    monkeypatch.setattr(StepRepair, "repair_assignments", lambda _, plan, *__: [*plan.assignments])
     lab = create_lab(is_leader=is_leader)
     node, paused = lab.peer.node, pause_workers(lab.others[-1])
     lab.wait_until(lambda: has_computed(lab.peer, lab.step + 1))
