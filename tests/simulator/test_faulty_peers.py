@@ -122,7 +122,8 @@ def test_peer_restores_itself_after_a_flipped_bit(member_count, is_leader, targe
 
 @pytest.mark.parametrize("member_count", [3, 5])
 def test_bit_that_flips_at_a_gather_during_the_previous_update(member_count):
-    simulation = start_simulation(member_count)
+    """In many steps no gather coincides with the update."""
+    simulation, flip_steps = start_simulation(member_count, steps=30), []
     peer, _ = select_peer(simulation, is_leader=False)
     peer.process.job_duration_s *= 100
 
@@ -131,11 +132,13 @@ def test_bit_that_flips_at_a_gather_during_the_previous_update(member_count):
         replica = peer.node.replica
         if replica._is_applying:
             replica.state.second_moment.view(np.uint32)[0] ^= 1 << 26
+            flip_steps.append(replica.step)
             simulation.checker.record_memory_fault(peer)
         return replica._is_applying
 
     run_at_event(peer, "gather", flip_significant_bit)
     simulation.finish_run()
+    assert len(flip_steps) == 1
     assert_only_faulty_peer(simulation, peer)
 
 

@@ -4,8 +4,6 @@ import math
 
 import pytest
 
-from burstmesh.mesh.planning.cpu_meter import CpuMeter
-from burstmesh.mesh.planning.repair import StepRepair
 from burstmesh.testbed.memory_faults import flip_bit
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.slow_disk import SimulatedSlowDisk
@@ -170,25 +168,32 @@ def test_no_sum_leaves_if_a_version_changes_before_the_pool_has_copied_it(caplog
 @pytest.mark.parametrize("is_leader", [False, True])
 @pytest.mark.parametrize("fault", [None, "retraction", "bit_flip"])
 def test_the_pool_gets_a_version_during_its_evaluation(is_leader, fault, monkeypatch):
-    """The slowdown only prolongs the evaluation, so it is hidden from the planner."""
-    monkeypatch.setattr(CpuMeter, "add_sample", lambda *arguments: None)
-    monkeypatch.setattr(StepRepair, "repair_assignments", lambda _, plan, *__: [*plan.assignments])
+    """The fault precedes the verification of the evaluation's inputs."""
     lab = create_lab(is_leader=is_leader)
     node, paused = lab.peer.node, pause_workers(lab.others[-1])
     lab.wait_until(lambda: has_computed(lab.peer, lab.step + 1))
     for process in paused:
         process.resume()
-    lab.peer.process.slowdown = 1000
-    lab.wait_until(lambda: node.contribution.working_step == lab.step + 2)
-    lab.peer.process.slowdown = 1
+    verified, delayed_passes = node.replica._verified, []
+    run_pass = verified._run_pass
+
+    def delay_verification(function, on_result):
+        if function.__name__ == "verify_inputs":
+            delayed_passes.append((function, on_result))
+        else:
+            run_pass(function, on_result)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(verified, "_run_pass", delay_verification)
+        lab.wait_until(lambda: node.contribution.working_step == lab.step + 2)
     work = node.contribution.open_steps[-1]
     assert node.replica.is_evaluating and work.step_id is None
     if fault == "retraction":
         node.driver.retract_sums([lab.step], "a host is quarantined")
     elif fault == "bit_flip":
-        for chunk in node.replica.state.layout.chunks:  # The first ones may be checked already.
-            node.replica.state.get_arrays(chunk)[1].view("u1")[3] ^= 1
+        node.replica.state.get_arrays(node.replica.state.layout.chunks[0])[1].view("u1")[3] ^= 1
         lab.simulation.checker.record_memory_fault(lab.peer)
+    run_pass(*delayed_passes.pop())
     lab.finish_run()
     assert node.replica.fault_count == (fault == "bit_flip")
     assert bool(work.results.computed) == (work.step_id is not None) == (fault is None)
