@@ -1,6 +1,5 @@
 """Corpora behind URLs: object stores, repeated reads, outages and credentials."""
 
-import ctypes
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -75,53 +74,19 @@ def test_request_without_a_reply_times_out(tmp_path: Path, monkeypatch) -> None:
             file.read_range(0, 2)
 
 
-def test_revised_plan_fetches_only_new_shards(tmp_path: Path) -> None:
-    settings = {"data": {"files": ["corpus/train-1.bin"]}}
-    local = open_corpus(create_run(tmp_path, **settings), tmp_path / "manifest.bin")
+@pytest.mark.parametrize("has_masks", [False, True])
+def test_read_returns_every_row_that_it_has_fetched(tmp_path: Path, has_masks: bool) -> None:
+    masking = {"document_masking": True, "separator_token_id": 1} if has_masks else {}
+    local_run = create_run(tmp_path, data={"files": ["corpus/train-1.bin"], **masking})
+    expected = open_corpus(local_run, tmp_path / "manifest.bin").read_shards(1, range(7))
     with serve_directory(tmp_path) as server:
-        run = create_run(tmp_path, data={"files": [f"{server.url}/corpus/train-1.bin"]})
-        remote = open_corpus(run, tmp_path / "manifest.bin")
-        for step, shards, expected_request_count in [
-            (1, range(4), 4),
-            (2, range(4), 4),
-            (1, range(2, 7), 3),
-            (2, range(1, 3), 0),
-            (3, range(1), 1),
-            (1, range(2), 2),  # Step 3 has evicted step 1.
-        ]:
-            server.range_request_count = 0
-            rows = remote.read_shards(step, shards)
-            np.testing.assert_array_equal(rows, local.read_shards(step, shards))
-            assert server.range_request_count == expected_request_count
-
-
-def test_cached_row_that_changes_in_memory_is_fetched_again(tmp_path: Path) -> None:
-    write_run(tmp_path)
-    with serve_directory(tmp_path) as server:
-        run = create_run(tmp_path, data={"files": [f"{server.url}/corpus/train-1.bin"]})
+        run = create_run(tmp_path, data={"files": [f"{server.url}/corpus/train-1.bin"], **masking})
         corpus = open_corpus(run, tmp_path / "manifest.bin")
-        expected_rows = corpus.read_shards(1, range(4))
-        row, _ = next(iter(corpus._fetched_rows[1].values()))
-        row[1] ^= 1
         server.range_request_count = 0
-        for _ in range(2):
-            np.testing.assert_array_equal(corpus.read_shards(1, range(4)), expected_rows)
-        assert server.range_request_count == 1
-
-
-def test_cached_loss_weight_that_changes_in_memory_is_computed_again(tmp_path, monkeypatch) -> None:
-    corpus = open_corpus(create_run(tmp_path), tmp_path / "manifest.bin")
-    weights = []
-
-    def compute_loss_weight(*_):
-        weights.append(float("1.5"))  # A new object, which only the cache shares.
-        return weights[-1]
-
-    monkeypatch.setattr(corpus, "_compute_loss_weight", compute_loss_weight)
-    expected_rows = corpus.read_shards(1, range(4))
-    ctypes.c_double.from_address(id(weights[0]) + object.__basicsize__).value = 3.0
-    assert weights == [3.0]
-    np.testing.assert_array_equal(corpus.read_shards(1, range(4)), expected_rows)
+        rows = corpus.read_rows(1, [2, 3])
+    assert corpus.is_remote and list(rows) == ([*range(7)] if has_masks else [2, 3])
+    assert server.range_request_count == len(rows)
+    np.testing.assert_array_equal(list(rows.values()), expected[list(rows)])
 
 
 @pytest.mark.parametrize(

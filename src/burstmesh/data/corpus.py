@@ -3,14 +3,11 @@
 import logging
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
-from functools import lru_cache
 from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
-from blake3 import blake3
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from burstmesh.config.amendments import (
     AddedStream,
@@ -21,6 +18,7 @@ from burstmesh.config.amendments import (
     map_added_streams,
     select_effective,
 )
+from burstmesh.config.corpus_root import has_own_corpus
 from burstmesh.config.locations import check_url, is_url, remove_url_credentials
 from burstmesh.config.run import Amendments, EvaluationConfig, RunConfig
 from burstmesh.data.added_streams import AddedStreams
@@ -31,7 +29,14 @@ from burstmesh.data.manifest import Manifest, Split, build_manifest, list_splits
 from burstmesh.data.mixture import get_data_position
 from burstmesh.data.parallel import map_in_threads
 from burstmesh.data.sampler import derive_source_seed, get_sequence_index
-from burstmesh.data.shard_rows import DOCUMENT_END, NO_TARGET, ShardRow, encode_masked_row
+from burstmesh.data.shard_rows import (
+    DOCUMENT_END,
+    NO_TARGET,
+    ShardRow,
+    Tokens,
+    encode_masked_row,
+    stack_rows,
+)
 from burstmesh.data.stream import TokenStream
 from burstmesh.errors import InputError, UnavailableError, check_invariant
 
@@ -39,8 +44,6 @@ logger = logging.getLogger(__name__)
 
 _Sequence = tuple[TokenStream, int | tuple[range, ...]]
 """A stream, and the index of a sequence or, after a change of the context length, its pieces."""
-_Rows = dict[tuple[_Sequence, int], tuple[NDArray[np.int32], bytes]]
-"""Each row with its hash, by sequence and context length."""
 
 
 class Corpus:
@@ -63,7 +66,8 @@ class Corpus:
         """Covers the streams that the run has before any amendment."""
         self._first_streams: dict[Split, TokenStream] = {}
         self.unopened_splits: list[Split] = []
-        for split in (splits := list_splits(run)):
+        self.has_files, splits = has_own_corpus(run), list_splits(run)
+        for split in splits if self.has_files else ():
             try:
                 self._first_streams[split] = TokenStream(run, manifest, split)
             except InputError:
@@ -74,81 +78,73 @@ class Corpus:
         self._source_splits = {split.name: split for split in splits if not split.is_held_out}
         self._held_out_splits = [split for split in splits if split.is_held_out]
         self.added_streams = AddedStreams(run, manifest_directory or manifest.path.parent)
-        self._fetched_rows: dict[int, _Rows] = {}
-        """Remote rows by step. A revised plan requests most of a step's rows again."""
-        self._get_hashed_weight = lru_cache(maxsize=256)(self._compute_hashed_weight)
+        self.is_remote = any(stream.is_remote for stream in self.streams)
+        """It also becomes true when a step reads an added stream that is remote."""
 
     def read_shards(
         self, step: int, shard_indices: Iterable[int], amendments: Amendments | None = None
-    ) -> NDArray[np.int32]:
+    ) -> Tokens:
         """Return one row (data/shard_rows.py) for each of `shard_indices`.
 
         `amendments` replaces those of the run config.
         """
+        rows = self.read_rows(step, shards := list(map(int, shard_indices)), amendments)
+        if not rows:
+            return np.empty((0, self._run.model.context_length + 1), np.int32)
+        return stack_rows([rows[shard] for shard in shards])
+
+    def read_rows(
+        self, step: int, shard_indices: Iterable[int], amendments: Amendments | None = None
+    ) -> dict[int, Tokens]:
+        """Return the rows by shard, with all others that were read for their loss weights."""
         run = self._run if amendments is None else replace(self._run, amendments=amendments)
+        settings, shard_count = run.get_settings(step), run.get_shard_count(step)
+        groups: dict[range, list[int]] = {}
+        for shard in shard_indices:
+            is_valid = step >= 1 and 0 <= shard < shard_count
+            check_invariant(is_valid, f"step {step} has no shard {shard}")
+            groups.setdefault(_get_loss_group(settings, shard), []).append(shard)
         try:
-            return self._read_rows(run, step, list(map(int, shard_indices)))
+            return dict(
+                row for item in groups.items() for row in self._read_group(run, step, *item)
+            )
         except InputError:
             self.added_streams.close_deleted_streams()  # For the caller's next attempt.
             raise
 
-    def _read_rows(self, run: RunConfig, step: int, shards: list[int]) -> NDArray[np.int32]:
-        rows = list(self._read_sequences(run, step, shards))
-        settings = run.get_settings(step)
-        groups = [_get_loss_group(settings, shard) for shard in shards]
-        weights = {group: self._get_loss_weight(run, step, group) for group in set(groups)}
-        if all(weight is None for weight in weights.values()):
-            return np.array(rows, np.int32).reshape(-1, settings.model.context_length + 1)
-        row_weights = (1.0 if weight is None else weight for weight in map(weights.get, groups))
-        return np.array(list(map(encode_masked_row, rows, row_weights)))
+    def _read_group(
+        self, run: RunConfig, step: int, group: range, shards: Sequence[int]
+    ) -> Iterable[tuple[int, Tokens]]:
+        """Rows are masked if a stream of `group` has flags, or a sequence has a masked junction.
 
-    def _get_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
-        weight, digest = self._get_hashed_weight(run, step, shards)
-        if _hash_loss_weight(weight) == digest:
-            return weight
-        logger.warning("step %d: a cached loss weight has changed in memory", step)
-        self._get_hashed_weight.cache_clear()
-        return self._compute_loss_weight(run, step, shards)
-
-    def _compute_hashed_weight(
-        self, run: RunConfig, step: int, shards: range
-    ) -> tuple[float | None, bytes]:
-        weight = self._compute_loss_weight(run, step, shards)
-        return weight, _hash_loss_weight(weight)
-
-    def _compute_loss_weight(self, run: RunConfig, step: int, shards: range) -> float | None:
-        """Return the positions of the loss group `shards` over its targets, or 0 if it has none.
-
-        Return None if none of its streams has flags, and no sequence has a masked junction.
+        Their loss weight is the group's positions over its targets, or 0 if it has none.
         """
         settings, added = run.get_settings(step), list_used_streams(run, step)
-        if shards.start:
-            streams = [stream for stream, _ in self._locate_shards(run, step, shards[:1])]
+        if group.start:
+            streams = [stream for stream, _ in self._locate_shards(run, step, group[:1])]
         else:
             names = (source.stream_name for source in settings.data.list_sources() if source.weight)
             streams = [self._open_source(name, added) for name in names]
-        position_count = len(shards) * settings.model.context_length
-        if any(stream.has_flags for stream in streams):
-            rows = self._read_sequences(run, step, shards)
+        has_flags = any(stream.has_flags for stream in streams)
+        shards = group if has_flags else shards
+        rows = list(self._read_sequences(run, step, shards))
+        target_count = position_count = len(group) * settings.model.context_length
+        if has_flags:
             target_count = sum(ShardRow(words).target_count for words in rows)
-            return target_count and position_count / target_count
-        if not any(amendment.model for amendment in select_effective(run.amendments, step)):
-            return None
-        locations = (location for _, location in self._locate_shards(run, step, shards))
-        junction_count = sum(
-            len(_list_masked_junctions(run, pieces))
-            for pieces in locations
-            if not isinstance(pieces, int)
-        )
-        return position_count / (position_count - junction_count) if junction_count else None
+        elif any(amendment.model for amendment in select_effective(run.amendments, step)):
+            for _, pieces in self._locate_shards(run, step, group):
+                if not isinstance(pieces, int):
+                    target_count -= len(_list_masked_junctions(run, pieces))
+        if has_flags or target_count != position_count:
+            weight = target_count and position_count / target_count
+            rows = [encode_masked_row(words, weight) for words in rows]
+        return zip(shards, rows, strict=True)
 
-    def _read_sequences(
-        self, run: RunConfig, step: int, shards: Iterable[int]
-    ) -> Iterable[NDArray[np.int32]]:
+    def _read_sequences(self, run: RunConfig, step: int, shards: Iterable[int]) -> Iterable[Tokens]:
         sequences = self._locate_shards(run, step, shards)
         length = run.get_settings(step).model.context_length
 
-        def read_sequence(sequence: _Sequence) -> NDArray[np.int32]:
+        def read_sequence(sequence: _Sequence) -> Tokens:
             stream, location = sequence
             if isinstance(location, int):
                 return stream.read_sequence(location, length)
@@ -156,20 +152,9 @@ class Corpus:
             words[_list_masked_junctions(run, location)] |= NO_TARGET
             return words
 
-        def fetch_sequence(sequence: _Sequence) -> NDArray[np.int32]:
-            if cached := fetched_rows.get((sequence, length)):
-                row, digest = cached
-                if blake3(row.tobytes()).digest() == digest:
-                    return row
-                logger.warning("step %d: a cached sequence has changed in memory", step)
-            row = read_sequence(sequence)
-            fetched_rows[sequence, length] = row, blake3(row.tobytes()).digest()
-            return row
-
         if any(stream.is_remote for stream, _ in sequences):
-            cache = {s: self._fetched_rows.get(s, {}) for s in (step - 1, step, step + 1)}
-            self._fetched_rows, fetched_rows = cache, cache[step]
-            return map_in_threads(fetch_sequence, sequences, REQUEST_CONCURRENCY)
+            self.is_remote = True
+            return map_in_threads(read_sequence, sequences, REQUEST_CONCURRENCY)
         return map(read_sequence, sequences)
 
     def pin_amendments(
@@ -200,6 +185,12 @@ class Corpus:
                     problem := self.added_streams.describe_ignored_files(local, old)
                 ):
                     logger.warning("%s", problem)
+            if not (stream.digest or self.has_files):
+                raise InputError(
+                    f'{stream.name!r} is new, and with corpus = "mesh" this lab cannot hash it; '
+                    "propose it in a lab with a copy, and approve the digest that `burstmesh amend "
+                    "--pending` then shows here"
+                )
             digest = stream.digest or self.added_streams.scan_stream(local).digest
             if old and old.digest == digest:
                 return old._replace(files=tuple(map(remove_url_credentials, old.files)))
@@ -228,7 +219,7 @@ class Corpus:
     def open_added_streams(self, run: RunConfig, step: int) -> dict[AddedStream, TokenStream]:
         """Omit those that no step after `step` uses, if their files are gone or have changed."""
         streams, dropped = {}, find_dropped_streams(run, step)
-        for stream in list_added_streams(run.amendments):
+        for stream in list_added_streams(run.amendments) if self.has_files else ():
             try:
                 streams[stream] = self.added_streams.open_stream(stream)
             except UnavailableError:
@@ -301,11 +292,9 @@ class Corpus:
         added = list_used_streams(run, step)
         evaluation = settings.evaluation or EvaluationConfig()
         data_position = get_data_position(run, step)
-        batch_size, shard_count = settings.batch.sequences, run.get_shard_count(step)
+        batch_size = settings.batch.sequences
         sequences: list[_Sequence] = []
         for shard in shards:
-            is_valid = step >= 1 and 0 <= shard < shard_count
-            check_invariant(is_valid, f"step {step} has no shard {shard}")
             if shard < batch_size:
                 name, position = data_position.locate_shard(shard)
                 seed, phases = derive_source_seed(run, name), data_position.list_length_phases(name)
@@ -339,9 +328,7 @@ def _check_length(
         )
 
 
-def _join_pieces(
-    stream: TokenStream, pieces: Sequence[range], masks_documents: bool
-) -> NDArray[np.int32]:
+def _join_pieces(stream: TokenStream, pieces: Sequence[range], masks_documents: bool) -> Tokens:
     """Return the tokens of `pieces`, and the one after the last. A piece ends a document."""
     *leading, last = pieces
     parts = [stream.read_tokens(piece.start, len(piece), stream.has_flags) for piece in leading]
@@ -358,10 +345,6 @@ def _list_masked_junctions(run: RunConfig, pieces: Sequence[range]) -> list[int]
         if piece.stop != next_piece.start:
             indices.append(index)
     return indices
-
-
-def _hash_loss_weight(weight: float | None) -> bytes:
-    return blake3(repr(weight).encode()).digest()
 
 
 def _get_loss_group(settings: RunConfig, shard: int) -> range:

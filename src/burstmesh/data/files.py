@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from blake3 import blake3
 
+from burstmesh.config.corpus_root import MESH_ROOT
 from burstmesh.config.locations import check_url, is_url
 from burstmesh.data.local_glob import expand_pattern
 from burstmesh.data.parallel import ResultT, map_in_threads
@@ -304,6 +305,9 @@ def _read_file_list(file_list: File) -> list[File]:
 
 
 def open_backend(url: str) -> tuple[Any, str]:
+    if url.startswith(MESH_ROOT):
+        name = url.removeprefix(MESH_ROOT)
+        raise NoMatchError(f'this lab has no copy of {name}: its peer.toml has corpus = "mesh"')
     check_url(url)
     with report_errors(url):
         return open_filesystem(url)

@@ -4,11 +4,15 @@ A plain row has context_length + 1 token ids. In a masked row each id may also h
 one more word follows: the float32 loss weight.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import pairwise
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+Tokens: TypeAlias = NDArray[np.int32]
 
 NO_TARGET = np.int32(1 << 30)
 """The token is context only: predicting it adds nothing to the loss."""
@@ -77,3 +81,9 @@ def has_targets(rows: NDArray[np.int32], context_length: int) -> bool:
 
 def encode_masked_row(words: NDArray[np.int32], loss_weight: float) -> NDArray[np.int32]:
     return np.append(words, np.float32(loss_weight).view(np.int32))
+
+
+def stack_rows(rows: Sequence[Tokens]) -> Tokens:
+    """Return one array. Beside a masked row, a plain one gets the loss weight 1."""
+    size = max(row.size for row in rows)
+    return np.array([r if r.size == size else encode_masked_row(r, 1.0) for r in rows], np.int32)

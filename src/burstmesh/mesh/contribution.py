@@ -3,15 +3,11 @@
 If the pool leaves an uncommitted step, that keeps its `OwnResults`.
 """
 
-import logging
 import math
 from bisect import insort
-from collections.abc import Callable, Iterable
-from typing import TypeAlias
+from collections.abc import Callable
 
-from burstmesh.config.amendments import get_settings_id
-from burstmesh.config.run import Amendments, RunConfig
-from burstmesh.errors import UnavailableError
+from burstmesh.config.run import RunConfig
 from burstmesh.mesh.messages import Capacity, Failure, ShardRange
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.planning.estimate import AssignmentTimer
@@ -19,21 +15,15 @@ from burstmesh.mesh.step import MeshStep, OpenSteps, OwnResults
 from burstmesh.mesh.step_contribution import (
     ContributionServices,
     StepContribution,
-    Tokens,
     WorkerPool,
 )
+from burstmesh.mesh.tokens.supply import TokenSupply
 from burstmesh.runtime import Buffer, Runtime
 from burstmesh.training.partial import CheckedPartial, StepId
-from burstmesh.training.record import hash_bytes
 from burstmesh.training.shards import ShardSet
 
-READ_RETRY_DELAY_S = 2.0
 CORPUS_OUTAGE_TIMEOUT_S = 10.0
 """After an outage of this length, a divergence needs no confirmation by this lab."""
-
-logger = logging.getLogger(__name__)
-
-ReadShards: TypeAlias = Callable[[int, Iterable[int], Amendments], Tokens]
 
 
 class Contribution:
@@ -42,7 +32,7 @@ class Contribution:
         runtime: Runtime,
         neighbors: Neighbors,
         pool: WorkerPool,
-        read_shards: ReadShards,
+        tokens: TokenSupply,
         steps: OpenSteps,
         gradient_chunk_count: int,
     ) -> None:
@@ -55,29 +45,23 @@ class Contribution:
         self.on_weights_digest: Callable[[StepId, bytes], None] = lambda step_id, digest: None
         self.on_progress: Callable[[], None] = lambda: None
         """Called when an assignment is computed or abandoned."""
-        self.on_fault: Callable[[str], None] = lambda description: None
-        self.corpus_error: str | None = None
-        self._corpus_failed_at = 0.0
-        self._failed_key: tuple[int, ShardRange] | None = None
+        self.tokens = tokens
+        tokens.on_change = self.follow_plans
         self._runtime = runtime
         self._name = neighbors.name
         self._timer = AssignmentTimer()
         self._timed_step_id: StepId | None = None
         """Only the oldest open step is timed, since a later one waits for its cores."""
         self._pool = pool
-        self._read_shards = read_shards
-        self._amendments: Amendments = ()
         self._steps = steps
         self._gradient_chunk_count = gradient_chunk_count
-        self._tokens: dict[tuple[int, ShardRange], Tokens | None] = {}
-        self._token_hashes: dict[tuple[int, ShardRange], bytes] = {}
         self._services = ContributionServices(
             self._name,
             pool,
             gradient_chunk_count,
             lambda step_id, digest: self.on_weights_digest(step_id, digest),
             lambda: self.are_weights_disputed,
-            self.verify_tokens,
+            tokens.verify_tokens,
             self._finish_assignment,
         )
 
@@ -95,9 +79,13 @@ class Contribution:
         return any(work.is_computing for work in self.open_steps)
 
     @property
+    def corpus_error(self) -> str | None:
+        return self.tokens.error
+
+    @property
     def can_compute(self) -> bool:
         """False while the lab lacks the files or the memory, whatever workers it has."""
-        outage_s = self._runtime.get_time() - self._corpus_failed_at if self.corpus_error else 0.0
+        outage_s = self._runtime.get_time() - self.tokens.failed_at if self.corpus_error else 0.0
         return outage_s < CORPUS_OUTAGE_TIMEOUT_S and not self._pool.get_capacity().has_plan_error
 
     @property
@@ -116,9 +104,6 @@ class Contribution:
         results = step.own_results.get(step_id) or OwnResults()
         own = (a for a in (step.plan.assignments if step.plan else ()) if a.name == self._name)
         return any(results.is_pending(assignment.shards, assignment.is_probe) for assignment in own)
-
-    def is_reading(self, step: int) -> bool:
-        return any(key[0] == step and tokens is None for key, tokens in self._tokens.items())
 
     def get_capacity(self) -> Capacity:
         pool = self._pool.get_capacity()
@@ -183,8 +168,7 @@ class Contribution:
     def set_run(self, run: RunConfig, first_step: int) -> None:
         """Drop the work and the tokens of the steps from `first_step`, whose settings change."""
         self.cancel_work(first_step)
-        self._tokens = {key: rows for key, rows in self._tokens.items() if key[0] < first_step}
-        self._amendments = run.amendments
+        self.tokens.set_run(run, first_step)
         self._pool.set_run(run)
 
     def cancel_work(self, first_step: int = 0) -> None:
@@ -193,24 +177,20 @@ class Contribution:
             self.close_step(work)
 
     def follow_plans(self) -> None:
-        """Read the tokens of every assignment and repetition, and give the pool what it lacks."""
-        keys = [
+        """Request the tokens of assignments and repetitions, and give the pool what it lacks."""
+        planned = [
             (step, shards)
             for step, plan in self._steps.get_plans().items()
             if step >= self.working_step
             for shards in plan.list_shard_ranges(self._name)
         ]
-        keys += [(step.number, key.shards) for step in self._steps for key in step.repetitions]
-        for key in dict.fromkeys(keys):
-            if key not in self._tokens:
-                self._read_tokens(key)
-        self._tokens = {key: self._tokens.get(key) for key in keys}
-        self._token_hashes = {key: self._token_hashes.get(key, b"") for key in keys}
+        repeated = [(step.number, key.shards) for step in self._steps for key in step.repetitions]
+        self.tokens.set_needs(planned, repeated)
         if self.step_id not in (None, self._timed_step_id):
             self._timed_step_id = self.step_id
             self._timer.end_step(self._pool.get_capacity(), self._runtime.get_time())
         for work in self.open_steps:
-            work.follow_plan(self._tokens)
+            work.follow_plan(self.tokens.get_tokens)
         if self.open_steps:
             self._update_timer(self.open_steps[0])
 
@@ -254,58 +234,3 @@ class Contribution:
             self._timer.finish_assignment(shards, self._pool.get_capacity(), now)
         self._runtime.call_later(0, self.follow_plans)
         self.on_progress()
-
-    def _read_tokens(self, key: tuple[int, ShardRange]) -> None:
-        step, amendments = key[0], self._amendments
-
-        def has_same_settings(other_step: int) -> bool:
-            settings_id = get_settings_id(self._amendments, other_step)
-            return settings_id == get_settings_id(amendments, step)
-
-        def retry_read() -> None:
-            # One read is retried even without a plan, to detect the end of the outage.
-            if has_same_settings(max(step, self.working_step)):
-                if key in self._tokens or key == self._failed_key:
-                    self._read_tokens(key)
-            elif key == self._failed_key:  # The new settings may not need the missing files.
-                self.corpus_error = self._failed_key = None
-
-        def handle_error(error: Exception) -> None:
-            if not isinstance(error, UnavailableError):
-                raise error
-            if not self.corpus_error:
-                logger.warning("taking no shards until the corpus can be read: %s", error)
-                self._corpus_failed_at = self._runtime.get_time()
-            self.corpus_error, self._failed_key = str(error), key
-            self._runtime.call_later(READ_RETRY_DELAY_S, retry_read)
-
-        def read_tokens() -> tuple[Tokens, bytes]:
-            tokens = self._read_shards(step, range(*key[1]), amendments)
-            return tokens, hash_bytes(tokens.tobytes())
-
-        def add_tokens(result: tuple[Tokens, bytes]) -> None:
-            if has_same_settings(step):
-                tokens, self._token_hashes[key] = result
-                self._add_tokens(key, tokens)
-
-        self._runtime.submit("corpus", read_tokens, add_tokens, handle_error)
-
-    def verify_tokens(self, step: int, shards: ShardRange) -> bool:
-        """The pool is the caller, so a fault is reported only in the next event."""
-        tokens = self._tokens.get(key := (step, shards))
-        if tokens is None or hash_bytes(tokens.tobytes()) == self._token_hashes[key]:
-            return True
-
-        def report_fault() -> None:
-            if self._tokens.get(key) is tokens:
-                del self._tokens[key]
-                self.on_fault(f"the tokens of step {step} have changed in memory")
-
-        self._runtime.call_later(0, report_fault)
-        return False
-
-    def _add_tokens(self, key: tuple[int, ShardRange], tokens: Tokens) -> None:
-        self.corpus_error = self._failed_key = None
-        if key in self._tokens:
-            self._tokens[key] = tokens
-            self.follow_plans()

@@ -60,6 +60,7 @@ class FetchRouter:
             recipients=self._server.list_recipients(),
             fetched_item_count=len(self._fetched_keys),
             logged_step=self._context.catch_up.log_exchange.logged_step if is_served else 0,
+            has_corpus=self._context.ports.corpus.has_files,
         )
 
     def build_log_report(self) -> LogReport:

@@ -17,7 +17,7 @@ class PoolChecks:
         self._context, self._pool, self._driver = context, pool, driver
         self._contribution = driver.contribution
         self._contribution.on_weights_digest = self._handle_weights_digest
-        self._contribution.on_fault = self.handle_pool_fault
+        driver.tokens.on_fault = self.handle_pool_fault
 
     def is_canary_disputed(self) -> bool:
         return self.cross_check.is_disputed("canary")

@@ -116,16 +116,16 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         return repetition_wait
     if all_reduce.is_complete:
         return f"the vote on step {step_id.step}, led by {node.leadership.leader}"
+    if node.contribution.corpus_error:
+        return f"the corpus: {node.contribution.corpus_error}"
     if plan is None:
         return f"a plan from {node.leadership.leader}"
     if failures := [f for f in node.faults.divergence.failures if f.step_id == step_id]:
         return f"another lab to repeat the shards of {failures[0].name}: {failures[0].message}"
-    if node.contribution.corpus_error:
-        return f"the corpus: {node.contribution.corpus_error}"
     if any(w.is_computing and w.step.number <= step_id.step for w in node.contribution.open_steps):
         return f"this peer's pool: {pool_wait}"
-    if node.contribution.is_reading(step_id.step):
-        return "the corpus: a read is in progress"
+    if token_wait := node.driver.tokens.describe_wait(step_id.step):
+        return f"the corpus: {token_wait}"
     computing = {
         assignment.name
         for assignment in plan.assignments

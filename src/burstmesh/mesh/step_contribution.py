@@ -1,14 +1,12 @@
 """One step in this peer's pool: gives it the planned shards, and forwards its sums."""
 
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
-from typing import Protocol, TypeAlias
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import Protocol
 
 from burstmesh.config.run import RunConfig
+from burstmesh.data.shard_rows import Tokens
 from burstmesh.mesh.all_reduce import AllReduce
 from burstmesh.mesh.divergence import is_overlapping
 from burstmesh.mesh.messages import Failure, RepetitionKey, ShardAssignment, ShardRange
@@ -20,8 +18,6 @@ from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.shards import ShardSet
 
 logger = logging.getLogger(__name__)
-
-Tokens: TypeAlias = NDArray[np.int32]
 
 
 class WorkerPool(Protocol):
@@ -130,16 +126,16 @@ class StepContribution:
     def list_planned(self) -> list[ShardRange]:
         return self.step.plan.list_shard_ranges(self._services.name) if self.step.plan else []
 
-    def follow_plan(self, tokens: Mapping[tuple[int, ShardRange], Tokens | None]) -> None:
+    def follow_plan(self, get_tokens: Callable[[int, ShardRange], Tokens | None]) -> None:
         planned = self.list_planned()
         for shards in [shards for shards in self._assigned if shards not in planned]:
             self._cancel_shards(shards)
         for shards in planned:
-            rows = tokens.get((self.step.number, shards))
+            rows = get_tokens(self.step.number, shards)
             if rows is not None and shards not in self._assigned and self.is_pending(shards):
                 self._assign_shards(shards, rows)
         for key, repetition in self.step.repetitions.items():
-            rows = tokens.get((self.step.number, key.shards))
+            rows = get_tokens(self.step.number, key.shards)
             is_required, was_required = repetition.is_required, self.started_repetitions.get(key)
             is_due = repetition.result is None and was_required not in (True, is_required)
             if is_due and rows is not None and key.step_id == self.step_id:

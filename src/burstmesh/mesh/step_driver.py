@@ -2,14 +2,12 @@
 
 import itertools
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from functools import partial
 
 from msgspec.structs import asdict, replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
-from burstmesh.config.run import Amendments
-from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce, check_shard_range
 from burstmesh.mesh.consensus.amendments import AmendmentSelector
 from burstmesh.mesh.consensus.approvals import ApprovalLedger
@@ -32,7 +30,8 @@ from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
 from burstmesh.mesh.step import MeshStep, OpenSteps
-from burstmesh.mesh.step_contribution import Tokens, WorkerPool
+from burstmesh.mesh.step_contribution import WorkerPool
+from burstmesh.mesh.tokens.supply import TokenSupply
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
@@ -74,18 +73,11 @@ class StepDriver:
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.speed = SpeedMeter(context, self.steps.get_plans)
 
-        def read_shards(step: int, indices: Iterable[int], amendments: Amendments) -> Tokens:
-            if not (state := replica.state).step and state.placeholder_reason:
-                raise UnavailableError(state.placeholder_reason)
-            return context.ports.read_shards(step, indices, amendments)
-
+        self.tokens = TokenSupply(
+            runtime, neighbors, replica, context.ports.corpus, lambda: membership.names
+        )
         self.contribution = Contribution(
-            runtime,
-            neighbors,
-            pool,
-            read_shards,
-            self.steps,
-            len(self._layout.gradient_chunks),
+            runtime, neighbors, pool, self.tokens, self.steps, len(self._layout.gradient_chunks)
         )
         self.contribution.set_run(self.run, 1)
         self.contribution.on_progress = self._handle_pool_progress
@@ -185,6 +177,7 @@ class StepDriver:
         if not catch_up.download:
             self._replica.write_requested_snapshot()
         self.repetitions.expire_requests()
+        self.tokens.update_transfers()
         self.decide_step()
 
     def handle_fault(self) -> None:
@@ -285,6 +278,7 @@ class StepDriver:
             **(asdict(speed.cpu) if speed.cpu else {}),
         )
         self.steps.get_step(plan.step).set_plan(plan)
+        self.tokens.record_plan(plan)
         self.contribution.follow_plans()
         self._schedule_overlap()
 
