@@ -86,7 +86,7 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     hole_punching: bool = True
     """Whether this lab's relayed links are replaced by direct ones, where the NATs allow it."""
     corpus: Annotated[str, msgspec.Meta(min_length=1)] | None = None
-    """The directory or URL of this lab's copy. The keys of `data` have precedence."""
+    """The directory or URL of this lab's copy, or "mesh". The keys of `data` have precedence."""
     pool: PoolConfig = PoolConfig()
     launcher: LauncherConfig = LauncherConfig()
     data: LocalDataConfig = LocalDataConfig()
@@ -171,7 +171,7 @@ def format_peer_config(config: PeerConfig, run: RunConfig | None = None) -> str:
     if run and not config.corpus:
         keys += (
             f"\n# The directory or URL of this lab's copy of the corpus {find_corpus_root(run)!a}."
-            '\n# corpus = "/data/corpus"\n'
+            '\n# corpus = "/data/corpus"      # "mesh" if it has none.\n'
         )
     examples = (text for name, text in _EXAMPLES.items() if f"[{name}]" not in tables)
     return _HEADER + keys + tables + "".join(examples)

@@ -24,8 +24,9 @@ from burstmesh.config.amendments import (
     select_effective,
 )
 from burstmesh.config.approvals import AmendmentApproval, ApprovalSet, is_approver_id
+from burstmesh.config.corpus_root import resolve_corpus
 from burstmesh.config.loader import format_run_config, load_run_config
-from burstmesh.config.locations import is_url, resolve_path, resolve_patterns, resolve_source
+from burstmesh.config.locations import resolve_patterns, resolve_source
 from burstmesh.config.members import (
     FOUNDERS_FILE_NAME,
     MEMBERS_FILE_NAME,
@@ -627,6 +628,6 @@ def _resolve_locations(config: PeerConfig, peer_directory: Path) -> PeerConfig:
         init_from=data.init_from and resolve_source(data.init_from, peer_directory),
         tokenizer=data.tokenizer and resolve_source(data.tokenizer, peer_directory),
     )
-    if config.corpus and not is_url(config.corpus):
-        config = replace(config, corpus=resolve_path(config.corpus, peer_directory))
+    if config.corpus:
+        config = replace(config, corpus=resolve_corpus(config.corpus, peer_directory))
     return replace(config, data=data, launcher=config.launcher.resolve_paths(peer_directory))

@@ -88,6 +88,9 @@ class MachineChecks:
             self._corpus = corpus = open_stored_corpus(
                 self.run, self.directory, may_lag=len(self.members) > 1
             )
+        if not corpus.has_files:
+            yield Finding("ok", "corpus", "this lab gets each step's tokens from other members")
+            return
         use_peer_locations(corpus, self.directory)
         run, step = load_amended_run(self.directory), read_committed_amendments(self.directory).step
         # A lab that has not started needs no files that the run drops.

@@ -22,7 +22,7 @@ from burstmesh.worker.arena import ArenaSizes
 BASE_BYTES = 150 << 20
 """A peer's modules, connections and threads' chunk buffers, beyond `Engine.base_bytes`."""
 _READ_COPY_COUNT = 6
-"""Of a step's tokens: three while they are read, and three steps of a remote corpus's rows."""
+"""Of a step's tokens: three steps of rows, and as many of the pool's arrays."""
 
 
 class PeerMemory(msgspec.Struct, frozen=True, kw_only=True):

@@ -9,7 +9,8 @@ from typing import Annotated
 import typer
 
 from burstmesh.cli.process import configure_logging, exit_on_signal
-from burstmesh.config.locations import check_local_path, check_url, is_url, resolve_path
+from burstmesh.config.corpus_root import resolve_corpus
+from burstmesh.config.locations import check_local_path, check_url
 from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
 
 app = typer.Typer()
@@ -24,7 +25,8 @@ def join_with_token(
     ],
     directory: Annotated[Path, typer.Option("--dir", help="The new peer's directory.")],
     corpus: Annotated[
-        str | None, typer.Option(metavar="DIR|URL", help="This lab's copy of the corpus.")
+        str | None,
+        typer.Option(metavar="DIR|URL|mesh", help="This lab's copy of the corpus; mesh for none."),
     ] = None,
     address: Annotated[
         str | None,
@@ -39,7 +41,7 @@ def join_with_token(
 
     check_local_path(directory, "--dir")
     if corpus:
-        check_url(corpus := corpus if is_url(corpus) else resolve_path(corpus, Path()))
+        check_url(corpus := resolve_corpus(corpus, Path()))
     configure_logging()
     token = sys.stdin.read() if token == "-" else token
     offer = asyncio.run(join_mesh(token, directory, address, corpus or None, timeout_s))
