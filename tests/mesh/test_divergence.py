@@ -55,8 +55,9 @@ def test_a_lab_that_cannot_read_the_corpus_is_not_awaited_for_a_confirmation(mon
     mesh.peers[1].node.is_vote_only = True
     contribution = mesh.peers[2].node.contribution
     error = UnavailableError("no file matches")
-    monkeypatch.setattr(contribution, "_read_shards", Mock(side_effect=error))
-    contribution._read_tokens((mesh.step + 1, (0, 1)))
+    monkeypatch.setattr(contribution.tokens, "_list_servers", lambda now: [])
+    monkeypatch.setattr(mesh.peers[2].corpus, "read_rows", Mock(side_effect=error))
+    contribution.tokens._probe = (mesh.step + 1, (0, 1))
     mesh.world.run_until(lambda: False, CORPUS_OUTAGE_TIMEOUT_S - 1)
     assert contribution.corpus_error and not mesh.halts
     mesh.world.run_until(lambda: False, 10)

@@ -65,7 +65,7 @@ def test_no_sum_leaves_if_the_tokens_have_changed(monkeypatch, peer_index):
     node = peers[peer_index].node
     assert mesh.world.run_until(lambda: node.contribution.is_computing, 10)
     (work,) = node.contribution.open_steps
-    node.contribution._tokens[work.step.number, work.list_planned()[0]][0, 0] ^= 1
+    node.driver.tokens.get_tokens(work.step.number, work.list_planned()[0])[0, 0] ^= 1
     assert mesh.world.run_until(lambda: node.replica.fault_count or work.step.has_own_sums, 300)
     assert not work.step.has_own_sums
 

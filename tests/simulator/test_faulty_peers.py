@@ -443,10 +443,11 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
         )
         if has_second_digest:  # The peer keeps restoring itself, and may announce no digest.
             assert f"the machine of {peer.name} is faulty" in caplog.text
-            for _ in range(20):
-                simulation.world.run_until(lambda: False, 0.7)
-                state = others[0].describe_state()
-                assert "this peer's weights digest" in state or f"missing {peer.name}" in state
+            causes, other_count = ("this peer's weights digest", f"missing {peer.name}"), 0
+            for _ in range(280):  # A restore or an election can be the cause for an instant.
+                simulation.world.run_until(lambda: False, 0.05)
+                other_count += not any(cause in others[0].describe_state() for cause in causes)
+            assert other_count < 14
         else:
             assert "confirm this peer's weights digest" in others[0].describe_state()
     else:

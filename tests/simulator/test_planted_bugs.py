@@ -11,11 +11,11 @@ from burstmesh.mesh.consensus import amendments, election, paxos, recovery
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import Accept, Accepted
 from burstmesh.mesh.consensus.voter import VoteWriter
-from burstmesh.mesh.contribution import Contribution
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step import OpenSteps
+from burstmesh.mesh.tokens.supply import TokenSupply
 from burstmesh.storage.files import WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.votes import VoteFile
@@ -169,12 +169,12 @@ def let_a_minority_amend(monkeypatch):
 
 
 def keep_outdated_tokens(monkeypatch):
-    def set_run(original, contribution, run, first_step):
-        tokens = contribution._tokens
-        original(contribution, run, first_step)
-        contribution._tokens = tokens
+    def set_run(original, supply, run, first_step):
+        steps = supply._steps
+        original(supply, run, first_step)
+        supply._steps = steps
 
-    wrap_method(monkeypatch, Contribution, "set_run", set_run)
+    wrap_method(monkeypatch, TokenSupply, "set_run", set_run)
 
 
 def count_superseded_replies(monkeypatch):

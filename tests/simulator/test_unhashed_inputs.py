@@ -82,15 +82,15 @@ def test_wrong_conversion_of_the_only_computing_lab_commits_nothing(faulty_call_
 def test_change_in_tokens_after_their_read_commits_nothing(member_count):
     simulation = start_simulation(member_count)
     peer = next(iter(simulation.peers.values()))
-    contribution = peer.node.contribution
+    supply = peer.node.driver.tokens
 
-    def flip_and_add(key, tokens):
-        del contribution._add_tokens
-        tokens[0, 0] ^= 1
+    def flip_and_add(step_rows, rows):
+        del supply._add_rows
+        next(iter(rows.values())).words[0] ^= 1
         simulation.checker.record_memory_fault(peer)
-        contribution._add_tokens(key, tokens)
+        return supply._add_rows(step_rows, rows)
 
-    contribution._add_tokens = flip_and_add
+    supply._add_rows = flip_and_add
     simulation.finish_run()
     assert_only_faulty_peer(simulation, peer)
 

@@ -10,13 +10,17 @@ from burstmesh.testbed.simulator.scenario import create_scenario
 from burstmesh.testbed.simulator.simulation import Simulation
 
 
-def start_simulation(peer_count, step_count=20, worker_counts=None, **scenario_fields):
+def start_simulation(
+    peer_count, step_count=20, worker_counts=None, sequence_count=2, **scenario_fields
+):
     """Return a simulation in which every peer has step 1, and its peers."""
     scenario = create_scenario(1, peer_count)
     simulation = Simulation(
         dataclasses.replace(
             scenario,
-            run=replace(scenario.run, steps=step_count, batch=BatchConfig(sequences=2)),
+            run=replace(
+                scenario.run, steps=step_count, batch=BatchConfig(sequences=sequence_count)
+            ),
             pool_configs=tuple(PoolConfig(workers=n) for n in worker_counts or [1] * peer_count),
             latency_s=0.01,
             bytes_per_s=1e6,

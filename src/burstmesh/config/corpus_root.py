@@ -11,16 +11,36 @@ from burstmesh.config.amendments import map_added_streams, map_held_out_files
 from burstmesh.config.locations import is_url, resolve_path
 from burstmesh.config.run import RunConfig
 
+MESH_CORPUS = "mesh"
+"""The value for a lab without a copy, whose peer gets each step's tokens from members."""
+MESH_ROOT = f"{MESH_CORPUS}://"
+"""Replaces the root in such a lab's patterns, and matches no file."""
+
+
+def has_own_corpus(run: RunConfig) -> bool:
+    """`run` has a lab's own locations."""
+    return not any(pattern.startswith(MESH_ROOT) for pattern in _list_patterns(run))
+
+
+def resolve_corpus(corpus: str, directory: Path) -> str:
+    """Make the value of the key absolute, if it is a path."""
+    return corpus if is_url(corpus) or corpus == MESH_CORPUS else resolve_path(corpus, directory)
+
+
+def _list_patterns(run: RunConfig) -> list[str]:
+    patterns = run.data.list_patterns()
+    if evaluation := run.evaluation:
+        patterns += evaluation.files or ()
+        patterns += [pattern for source in evaluation.sources or () for pattern in source.files]
+    return patterns
+
 
 def find_corpus_root(run: RunConfig) -> str:
     """Return the deepest directory above the run's first files, as a pattern that ends with "/".
 
     URLs count only if the run has no local files, since every lab can read them where they are.
     """
-    patterns = run.data.list_patterns()
-    if evaluation := run.evaluation:
-        patterns += evaluation.files or ()
-        patterns += [pattern for source in evaluation.sources or () for pattern in source.files]
+    patterns = _list_patterns(run)
     directories = [
         list(takewhile(lambda name: glob.escape(_unescape(name)) == name, item.split("/")[:-1]))
         for item in [pattern for pattern in patterns if not is_url(pattern)] or patterns
@@ -33,7 +53,7 @@ class CorpusMove:
     def __init__(self, run: RunConfig, corpus: str, peer_directory: Path) -> None:
         self._run, self._old_root = run, find_corpus_root(run)
         root = corpus if is_url(corpus) else glob.escape(resolve_path(corpus, peer_directory))
-        self._new_root = root.rstrip("/") + "/"
+        self._new_root = MESH_ROOT if corpus == MESH_CORPUS else root.rstrip("/") + "/"
 
     def relocate_run(self) -> RunConfig:
         run, move = self._run, self._relocate_patterns

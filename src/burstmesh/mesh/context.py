@@ -10,11 +10,11 @@ from burstmesh.mesh.consensus.control import ControlLog
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.membership import MemberChange, Members, Membership
 from burstmesh.mesh.consensus.voter import VoteWriter
-from burstmesh.mesh.contribution import ReadShards
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.disk_queue import DiskQueue
 from burstmesh.mesh.replication.replica import Replica
+from burstmesh.mesh.tokens.supply import RowReader
 from burstmesh.runtime import Link, LinkHandler, Runtime, Traffic
 from burstmesh.storage.store import DEFAULT_SNAPSHOT_INTERVAL_STEPS, Store
 from burstmesh.training.record import StepRecord
@@ -42,7 +42,7 @@ class NodePorts:
     """What the surrounding process supplies."""
 
     runtime: Runtime
-    read_shards: ReadShards
+    corpus: RowReader
     connect: Callable[[Member, LinkHandler], Link]
     measure_pool_bytes: Callable[[], Traffic] = Traffic
     """Returns that of the connected workers on other hosts."""

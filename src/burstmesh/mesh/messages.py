@@ -16,7 +16,7 @@ from burstmesh.pool.usage import PoolUsage
 from burstmesh.training.norm_summary import NormSummary, RepetitionResult
 from burstmesh.training.partial import StepId
 from burstmesh.training.record import ControlEntry, SlotId
-from burstmesh.training.shards import ChunkSet
+from burstmesh.training.shards import ChunkSet, ShardSet
 
 ShardRange: TypeAlias = tuple[Index, Index]
 """The start and stop of consecutive shard indices."""
@@ -345,6 +345,7 @@ class FetchReport(_Report, frozen=True):
     """The distinct items that this process has fetched since its last commit."""
     logged_step: int = 0
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
+    has_corpus: bool = False
 
 
 class LogReport(_Report, frozen=True):
@@ -452,6 +453,29 @@ class FetchReply(Message, frozen=True):
     is_found: bool
 
 
+class TokenKey(msgspec.Struct, frozen=True, array_like=True):
+    step: int
+    settings_id: bytes
+    shards: ShardSet
+
+
+class TokenRequest(Message, frozen=True):
+    key: TokenKey
+    needs_rows: bool
+    """Otherwise the sender only compares the digest with another member's."""
+    needs_new_read: bool = False
+    """The rows in the recipient's memory may be corrupt."""
+
+
+class TokenReply(Message, frozen=True):
+    """The payload is the result of `encode_rows`, if the request was for the rows."""
+
+    key: TokenKey
+    digest: bytes
+    """Of the hashes that the rows got when the sender read them."""
+    error: str = ""
+
+
 class Submit(Message, frozen=True):
     """Asks the leader for a `ControlEntry` with these fields."""
 
@@ -483,6 +507,8 @@ MeshMessage: TypeAlias = (
     | RepetitionMismatch
     | Fetch
     | FetchReply
+    | TokenRequest
+    | TokenReply
     | Submit
     | FetchEntries
     | ControlEntries

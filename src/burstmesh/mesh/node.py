@@ -38,6 +38,8 @@ from burstmesh.mesh.messages import (
     RepetitionRequest,
     StepReport,
     Submit,
+    TokenReply,
+    TokenRequest,
     UpgradeReport,
     VoteReport,
 )
@@ -186,6 +188,7 @@ class MeshNode:
 
     def handle_link_close(self, name: str) -> None:
         self._fetches.handle_link_close(name)
+        self.driver.tokens.handle_link_close(name)
         for step in self.steps:
             step.handle_link_close(name)
 
@@ -224,6 +227,10 @@ class MeshNode:
                 self.on_upgrade_report(message)
             case Plan():
                 self.driver.adopt_plan(message)
+            case TokenRequest():
+                self.driver.tokens.handle_request(sender, message)
+            case TokenReply():
+                self.driver.tokens.handle_reply(sender, message, payload)
             case Fetch():
                 self._fetches.handle_fetch(sender, message.key)
             case FetchReply() if message.key.kind == "manifest":

@@ -127,7 +127,7 @@ class Repetitions:
         self, pool_step_id: StepId, shards: ShardSet, result: RepetitionResult
     ) -> None:
         work, bounds = self._contribution.find_step(pool_step_id), shards.get_bounds()
-        if not (work and self._contribution.verify_tokens(pool_step_id.step, bounds)):
+        if not (work and self._contribution.tokens.verify_tokens(pool_step_id.step, bounds)):
             return
         for key in work.started_repetitions:
             if key.shards == bounds and (repetition := work.step.repetitions.get(key)):

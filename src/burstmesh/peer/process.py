@@ -20,6 +20,7 @@ from burstmesh.config.peer import load_peer_config
 from burstmesh.directory.divergence_report import format_fork_advice
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import get_disk_error
+from burstmesh.directory.token_socket import serve_tokens
 from burstmesh.directory.upgrades import Upgrade, load_upgrades
 from burstmesh.errors import DivergenceError, InputError
 from burstmesh.launch.pilot_link import PILOT_PROTOCOL
@@ -131,7 +132,11 @@ class Peer:
             transport.serve("worker", POOL_PROTOCOL, pool)
             transport.serve("worker", PILOT_PROTOCOL, self._workers.pilots)
             logger.info("%s starts after step %d", config.name, node.replica.head.step)
-            async with serve_status(directory, self._monitor.get_status), control.serve_requests():
+            async with (
+                serve_status(directory, self._monitor.get_status),
+                serve_tokens(directory, node.driver.tokens),
+                control.serve_requests(),
+            ):
                 self._close_starting_socket()
                 node.start()
                 self._restore_vote_digest()
@@ -198,7 +203,7 @@ class Peer:
         )
         ports = NodePorts(
             runtime=self._runtime,
-            read_shards=stored.corpus.read_shards,
+            corpus=stored.corpus,
             connect=self._connect_member,
             measure_pool_bytes=network.transport.measure_remote_worker_bytes,
             measure_relayed_bytes=lambda: network.relay_server.forwarded_bytes,

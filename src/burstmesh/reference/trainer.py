@@ -22,6 +22,7 @@ from burstmesh.directory.startup import (
     lock_directory,
     open_run,
 )
+from burstmesh.directory.token_socket import ShardReader
 from burstmesh.errors import DivergenceError, InputError, check_invariant
 from burstmesh.memory import check_spill_files
 from burstmesh.model.factory_probe import check_factory_function
@@ -43,7 +44,7 @@ class LocalTrainer:
     """Computes steps from the corpus, advancing `state` in place."""
 
     def __init__(
-        self, state: TrainingState, head: ChainHead, corpus: Corpus, processes: ShardProcesses
+        self, state: TrainingState, head: ChainHead, corpus: ShardReader, processes: ShardProcesses
     ) -> None:
         self.state, self.head = state, head
         self._corpus = corpus

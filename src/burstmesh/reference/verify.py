@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from burstmesh.config.corpus_root import has_own_corpus
 from burstmesh.config.fingerprint import find_differing_keys
 from burstmesh.config.members import FOUNDERS_FILE_NAME, compact_certificate, load_members
 from burstmesh.config.peer import is_peer_directory
@@ -13,6 +14,7 @@ from burstmesh.directory.amendments import use_peer_locations
 from burstmesh.directory.memory_budget import limit_command_memory
 from burstmesh.directory.relocation import relocate_stored_run
 from burstmesh.directory.startup import open_stored_corpus
+from burstmesh.directory.token_socket import PeerTokens
 from burstmesh.errors import InputError, InvariantError
 from burstmesh.model.factory import describe_factory_change
 from burstmesh.model.factory_probe import check_factory_function
@@ -108,13 +110,14 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
         return max((s for s in stored.store.snapshots.list_all_steps() if s < step), default=0)
 
     stored = max(holders, key=get_start_step)
-    corpus = open_stored_corpus(stored.identity.run, stored.path)
-    if is_peer_directory(stored.path):
-        use_peer_locations(corpus, stored.path)
+    source = next((r for r in (stored, *runs) if has_own_corpus(r.identity.run)), stored)
+    corpus = open_stored_corpus(source.identity.run, source.path)
+    if is_peer_directory(source.path):
+        use_peer_locations(corpus, source.path)
     latest_record = stored.store.log.read_latest_record()
     run = replace(stored.identity.run, amendments=latest_record.amendments if latest_record else ())
     if corpus.digest.hex() != stored.identity.fields["corpus"]:
-        return [f"{stored.path}: the corpus differs from the one that the run was trained on"]
+        return [f"{source.path}: the corpus differs from the one that the run was trained on"]
     if change := describe_factory_change(stored.identity.run, stored.identity.fields):
         return [f"{stored.path}: {change}"]
     with (
@@ -127,7 +130,8 @@ def recompute_step(runs: Sequence[StoredRun], step: int) -> list[str]:
         for other in runs:  # Recomputing is slow, and meanwhile a running peer needs the space.
             other.view.close_files(lambda name: not name.startswith(LOG_FILE_NAME))
         restored.state.set_amendments(run.amendments)
-        trainer = LocalTrainer(restored.state, restored.head, corpus, processes)
+        reader = corpus if corpus.has_files else PeerTokens(source.path)
+        trainer = LocalTrainer(restored.state, restored.head, reader, processes)
         while trainer.head.step < step:
             record = trainer.train_step(stored.identity.fingerprint)[0]
             if not _is_logged(stored.store.log, record, is_required=record.step == step):

@@ -29,6 +29,7 @@ def write_batch(
 ) -> None:
     """Write one step's tokens as an array of shape (sequences, context_length + 1)."""
     from burstmesh.directory.amendments import load_amended_run
+    from burstmesh.directory.token_socket import PeerTokens
 
     run = load_amended_run(run_path)
     if not 1 <= step <= run.last_step:
@@ -39,7 +40,9 @@ def write_batch(
         raise InputError(f"--held-out: step {step} of {run_path} has no evaluation")
     with tempfile.TemporaryDirectory() as directory:
         manifest_path = (run_path if run_path.is_dir() else Path(directory)) / "manifest.bin"
-        encoded_rows = open_corpus(run, manifest_path).read_shards(step, shards)
+        corpus = open_corpus(run, manifest_path)
+        reader = corpus if corpus.has_files else PeerTokens(run_path)
+        encoded_rows = reader.read_shards(step, shards, run.amendments)
     rows = [decode_row(row, run.get_settings(step).model.context_length) for row in encoded_rows]
     tokens = np.array([row.ids for row in rows])
     with write_atomically(output) as stream:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from burstmesh.cli.arguments import RunSource
 from burstmesh.config.amendments import get_first_context_length, list_added_streams
+from burstmesh.config.corpus_root import has_own_corpus
 from burstmesh.config.locations import check_local_path
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.data.corpus import find_dropped_splits, open_corpus
@@ -29,6 +30,8 @@ def write_manifest(
     from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
 
     run = load_amended_run(source)
+    if not has_own_corpus(run):
+        raise InputError(f'{source} has corpus = "mesh", so it has no files to compare')
     if not (location := output or run.data.manifest):
         raise InputError(f"give --output, or set data.manifest in {source}")
     check_local_path(location, "--output")

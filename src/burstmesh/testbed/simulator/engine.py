@@ -57,6 +57,16 @@ def read_shards(step: int, shards: Iterable[int], amendments: Amendments = ()) -
     return np.array([(label, shard) for shard in shards], np.int32).reshape(-1, 2)
 
 
+class FakeCorpus:
+    has_files = True
+    is_remote = False
+
+    def read_rows(
+        self, step: int, shards: Iterable[int], amendments: Amendments
+    ) -> dict[int, NDArray[np.int32]]:
+        return {shard: read_shards(step, [shard], amendments)[0] for shard in shards}
+
+
 def compute_gradients(
     layout: Layout,
     step: int,

@@ -37,7 +37,7 @@ from burstmesh.storage.recovery import recover_store
 from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.testbed.simulator.disk import SimulatedDisk
-from burstmesh.testbed.simulator.engine import read_shards
+from burstmesh.testbed.simulator.engine import FakeCorpus
 from burstmesh.testbed.simulator.network import Network, SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.testbed.simulator.scenario import Scenario
@@ -123,6 +123,7 @@ class SimulatedPeer:
         self.upgrade_file = UpgradeFile()
         self.fault_records = FaultRecords()
         self.before_start: Callable[[], None] = lambda: None
+        self.corpus = FakeCorpus()
         self.disk = SimulatedDisk()
         self.vote_digest_disk = SimulatedDisk()
         self.has_unnoticed_corruption = False
@@ -248,7 +249,7 @@ class SimulatedPeer:
         )
         ports = NodePorts(
             runtime=process,
-            read_shards=read_shards,
+            corpus=self.corpus,
             connect=self._connect_member,
             measure_pool_bytes=lambda: self.pool_traffic,
             measure_relayed_bytes=lambda: host.relayed_bytes,

@@ -12,7 +12,7 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from burstmesh.config.run import RunConfig
-from burstmesh.mesh.step_contribution import Tokens
+from burstmesh.data.shard_rows import Tokens
 from burstmesh.pool.status import PoolCapacity
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
