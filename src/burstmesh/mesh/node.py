@@ -34,6 +34,8 @@ from burstmesh.mesh.messages import (
     RepetitionRequest,
     StepReport,
     Submit,
+    TokenReply,
+    TokenRequest,
     VoteReport,
 )
 from burstmesh.mesh.neighbors import Neighbors
@@ -53,6 +55,7 @@ from burstmesh.storage.store import RestoredState, Store
 from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import StepRecord
+from burstmesh.training.shards import ShardSet
 
 
 class MeshNode:
@@ -175,6 +178,7 @@ class MeshNode:
 
     def handle_link_close(self, name: str) -> None:
         self._fetches.handle_link_close(name)
+        self.driver.tokens.handle_link_close(name)
         for step in self.steps:
             step.handle_link_close(name)
 
@@ -208,6 +212,10 @@ class MeshNode:
                 self.control.append_entries(message.entries)
             case Plan():
                 self.driver.adopt_plan(message)
+            case TokenRequest():
+                self.driver.tokens.handle_request(sender, message)
+            case TokenReply():
+                self.driver.tokens.handle_reply(sender, message, payload)
             case Fetch():
                 self._fetches.handle_fetch(sender, message.key)
             case FetchReply() if message.key.kind == "manifest":
@@ -331,8 +339,13 @@ class MeshNode:
         self.leadership.update_role(peers)
         if heartbeat.vote.ballot or self.consensus.ballot:  # Nothing has changed for a follower.
             heartbeat = self._build_heartbeat()
+        name, indices = self.settings.name, {n: i for i, n in enumerate(self.membership.names)}
         awaited_senders = {
-            step: list_awaited_senders(plan, self.settings.name, heartbeat.steps[step])
+            step: ShardSet.from_indices(
+                indices[sender]
+                for sender in list_awaited_senders(plan, name, heartbeat.steps[step])
+                if sender in indices
+            )
             for step, plan in self.steps.get_plans().items()
             if step in heartbeat.steps
         }
