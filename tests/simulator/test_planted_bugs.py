@@ -7,10 +7,11 @@ from msgspec import structs
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import Amendment, BatchConfig
-from burstmesh.mesh.consensus import amendments, election, paxos, recovery
+from burstmesh.mesh.consensus import election, paxos, recovery
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import Accept, Accepted
 from burstmesh.mesh.consensus.voter import VoteWriter
+from burstmesh.mesh.decisions import state
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
@@ -165,7 +166,7 @@ def name_weights_by_step(monkeypatch):
 
 
 def let_a_minority_amend(monkeypatch):
-    monkeypatch.setattr(amendments, "get_majority", lambda member_count: 1)
+    monkeypatch.setattr(state, "get_majority", lambda member_count: 1)
 
 
 def keep_outdated_tokens(monkeypatch):
@@ -300,7 +301,7 @@ def kill_all_after_a_failed_sync_of_the_gradient(simulation):
         (
             ignore_accepted_records,
             kill_all_when_one_peer_has_committed,
-            "P1.* has another record",
+            "P1.* has another entry",
         ),
         (
             prune_before_snapshot_is_durable,
