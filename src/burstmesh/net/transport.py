@@ -66,7 +66,10 @@ RENEWAL_THRESHOLD = 0.9
 """The share of a lifetime that remains at its renewal, and so for an outage or a job's queue."""
 NOTICE_SUFFIX = ".member"
 REVOKED_REASON = "the worker credential is revoked"
-DEFERRED_REASON = "its credential waits until a majority of the members has shown any revocation"
+DEFERRED_REASON = (
+    "its credential waits until a majority of the members has shown any revocation, "
+    "or until a paused or limited pool resumes"
+)
 DEFERRAL_POLL_INTERVAL_S = 0.2
 
 SocketOpener: TypeAlias = Callable[[], Awaitable[socket.socket]]
@@ -108,7 +111,7 @@ class Transport:
         self._create_link = partial(
             SocketLink, on_close=self._forget_link, bulk_thread=self._bulk_thread
         )
-        self._closed_byte_counts = (0, 0)
+        self._closed_byte_counts: dict[Role, tuple[int, int]] = {}
         self._member_names: dict[bytes, str] = {}
         self.credential = credential
         self.revocations = Revocations()
@@ -306,13 +309,11 @@ class Transport:
                     return self.get_member_name(certificate.der) == name
         return False
 
-    def get_byte_counts(self) -> tuple[int, int]:
-        """Return the bytes sent and received on all links so far, without TLS overhead."""
-        sent_bytes, received_bytes = self._closed_byte_counts
-        return (
-            sent_bytes + sum(link.sent_bytes for link in self._links),
-            received_bytes + sum(link.received_bytes for link in self._links),
-        )
+    def get_byte_counts(self, role: Role | None = None) -> tuple[int, int]:
+        """Return the bytes sent to and received from `role` or all, without TLS overhead."""
+        counts = [(k.remote.role, (k.sent_bytes, k.received_bytes)) for k in self._links]
+        pairs = [p for r, p in (*counts, *self._closed_byte_counts.items()) if role in (None, r)]
+        return sum(sent for sent, _ in pairs), sum(received for _, received in pairs)
 
     def measure_remote_worker_bytes(self) -> Traffic:
         """Return the traffic of the connected workers on other hosts.
@@ -611,8 +612,8 @@ class Transport:
         self._dials.pop(link, None)
         for key in [key for key, other in self._inbound_links.items() if other is link]:
             del self._inbound_links[key]
-        sent_bytes, received_bytes = self._closed_byte_counts
-        self._closed_byte_counts = (
+        sent_bytes, received_bytes = self._closed_byte_counts.get(link.remote.role, (0, 0))
+        self._closed_byte_counts[link.remote.role] = (
             sent_bytes + link.sent_bytes,
             received_bytes + link.received_bytes,
         )
