@@ -95,6 +95,7 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._has_cpu_set = config.worker_cpus >= 1
+        self._core_count = max(1, settings.worker_count) * config.worker_cpus
         self._memory_claim = MemoryClaim()
         self._available_bytes = math.inf
         """The minimum so far. It never rises, since a change of roles can restart all workers."""
@@ -323,7 +324,7 @@ class Pilot:
             self._peer_answer.clear()
             address, credential = self._settings.peer_address, self._credential.current
             handlers = (self._end_backoffs, self._host_plans.put_nowait, self._handle_pause)
-            client = PilotClient(address, credential, *handlers)
+            client = PilotClient(address, credential, *handlers, self._core_count)
             try:
                 result = await self._poll_client(client)
             finally:
