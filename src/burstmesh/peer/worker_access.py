@@ -22,6 +22,7 @@ from burstmesh.launch.local_launcher import create_launcher
 from burstmesh.launch.pilot_link import PilotServer, ReceivingPaused, WorkersNeeded
 from burstmesh.memory import is_receiving_paused
 from burstmesh.mesh.node import MeshNode
+from burstmesh.monitoring.usage_ledger import UsageLedger
 from burstmesh.net.connection import RemoteCertificate
 from burstmesh.net.credential import parse_token
 from burstmesh.net.identity import (
@@ -33,6 +34,7 @@ from burstmesh.net.runtime import AsyncioRuntime
 from burstmesh.net.transport import Transport
 from burstmesh.peer.core import PoolSetup
 from burstmesh.peer.opened_peer import OpenedPeer
+from burstmesh.peer.pool_limiter import PoolLimiter
 from burstmesh.peer.vote_digest import (
     find_digest_directory,
 )
@@ -52,10 +54,20 @@ JOB_CREDENTIAL_LIFETIME_S = 7 * 24 * 3600.0
 
 class WorkerAccess:
     def __init__(
-        self, runtime: AsyncioRuntime, opened: OpenedPeer, transport: Transport, own_address: str
+        self,
+        runtime: AsyncioRuntime,
+        opened: OpenedPeer,
+        transport: Transport,
+        own_address: str,
+        ledger: UsageLedger,
     ) -> None:
         """`own_address` is the one at which `transport` listens."""
         self.pilots = PilotServer()
+        self.pilots.counted_ages_s = dict(ledger.restored.pilot_ages_s)
+        self.limiter = PoolLimiter(opened.directory, opened.config)
+        self.limiter.update_limit(ledger.own_totals.held_s)
+        self._ledger, self._is_suspended = ledger, bool(self.limiter.limit.suspension)
+        self._launcher_size = self.limiter.limit.max_workers
         self.pinned_members = opened.membership.pinned_members
         self._runtime, self._opened, self._transport = runtime, opened, transport
         host, port = parse_address(own_address)
@@ -86,15 +98,11 @@ class WorkerAccess:
 
     def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
         """`submit_write` takes the arguments of `DiskQueue.submit`."""
-        runtime, opened, pool_config = self._runtime, self._opened, self._opened.config.pool
+        opened = self._opened
         return PoolSetup(
-            pool_config,
+            replace(opened.config.pool, workers=self.limiter.worker_count),
             opened.memory_plan,
-            None
-            if self.jobs
-            else create_launcher(
-                runtime, self._launcher_config, self._create_environment, pool_config.workers
-            ),
+            None if self.jobs else self._create_launcher(self._launcher_size),
             LinuxSharedMemory(),
             PeerCompute(
                 create_canary_function(opened.run, opened.memory_plan),
@@ -123,7 +131,7 @@ class WorkerAccess:
         self.pilots.announce_host_plan(plan := create_host_plan(*fields))
         if is_receiving_paused():
             self.pilots.send_message(ReceivingPaused())
-        if pool.update_demand(mesh):
+        if self._apply_limit(node, pool, mesh):
             self.pilots.send_message(WorkersNeeded())
         if self.jobs:
             config, workers = pool.context.config, pool.manager.ready
@@ -141,9 +149,38 @@ class WorkerAccess:
         if node.completion.is_confirmed:
             self.pilots.announce_finished_run()
 
+    def _apply_limit(self, node: MeshNode, pool: Pool, mesh: MeshState) -> bool:
+        """Return the result of `Pool.update_demand`."""
+        limiter, manager = self.limiter, pool.manager
+        limiter.update_limit(self._ledger.own_totals.held_s)
+        node.is_vote_only, count = limiter.is_vote_only, limiter.worker_count
+        if self._launcher_config.kind == "local" and count not in (0, self._launcher_size):
+            # Local workers share a number of cores that is fixed for the life of their launcher.
+            if manager.launches.replace_launcher(partial(self._create_launcher, count)):
+                self._launcher_size = count
+            else:
+                count = 0
+        is_suspended = bool(limiter.limit.suspension)
+        is_needed = pool.update_demand(
+            mesh._replace(is_blocked=mesh.is_blocked or is_suspended), count
+        )
+        # Pilots that others have started wait as in an outage, until the run has finished.
+        self._is_suspended = is_suspended and not manager.is_run_finished
+        if self._is_suspended:
+            self.pilots.close_links()
+            manager.audit_launches.cancel_request()
+            for worker in list(manager.connected.values()):
+                manager.remove_worker(worker)
+        return is_needed
+
+    def _create_launcher(self, worker_count: int) -> Launcher | None:
+        config = self._launcher_config
+        return create_launcher(self._runtime, config, self._create_environment, worker_count)
+
     def _is_worker_deferred(self, certificate: RemoteCertificate) -> bool:
         digests = self._own_digests
-        return digests is not None and certificate.subject.get("serialNumber") not in digests
+        is_earlier = digests is not None and certificate.subject.get("serialNumber") not in digests
+        return is_earlier or self._is_suspended
 
     def _prepare_model(self, run: RunConfig, step: int) -> tuple[MemoryPlan, ComputeCanary | None]:
         plan = self._opened.budget.admit_model(run, step)
