@@ -13,18 +13,17 @@ from tests.support.runs import create_run
 
 
 @pytest.mark.parametrize(
-    ("expects_workers", "samples", "expected"),
+    ("samples", "expected"),
     [
-        (True, [(0, True)], False),
-        (True, [(0, True)] * 2, True),
-        (True, [(0, False)] * 3, False),
-        (True, [(0, True), (0, True), (1, True), (0, True)], False),
-        (False, [(0, True)] * 3, False),
-        (False, [(1, True), (0, True), (0, True)], False),
+        ([(0, True)], False),
+        ([(0, True)] * 2, True),
+        ([(0, False)] * 3, False),
+        ([(0, True), (0, True), (1, True), (0, True)], False),
+        ([(1, False), (0, False), (0, False)], False),
     ],
 )
-def test_only_a_lasting_lack_of_expected_workers_counts(expects_workers, samples, expected):
-    detector = EmptyPoolDetector(expects_workers, now=0)
+def test_only_a_lasting_lack_of_expected_workers_counts(samples, expected):
+    detector = EmptyPoolDetector(now=0)
     for index, (worker_count, has_work) in enumerate(samples, 1):
         detector.record_sample(worker_count, has_work, now=40 * index)
     assert detector.lacks_workers == expected

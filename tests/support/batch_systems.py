@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import tempfile
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -166,6 +168,16 @@ class Slurm(BatchSystem):
 
     def submit_other_job(self, name):
         self.run_command("sbatch", "--hold", f"--job-name={name}", "--wrap=true")
+
+    def read_core_seconds(self):
+        """Return the accounted time of the jobs that have ended."""
+        total_s = 0.0
+        for line in (self.directory / "accounting").read_text().splitlines():
+            fields = dict(re.findall(r"(\w+)=(\S+)", line))
+            start, end = (datetime.fromisoformat(fields[key]) for key in ("StartTime", "EndTime"))
+            if fields["Name"].startswith("burstmesh-"):
+                total_s += int(fields["ProcCnt"]) * (end - start).total_seconds()
+        return total_s
 
     def preempt_job(self):
         """Run a job of a higher priority that needs one more CPU than is free."""

@@ -103,7 +103,9 @@ def _describe_status(status: PeerStatus) -> dict[str, str]:
     if pace := status.pace:
         rows |= {"Latency": format_latency(pace), "Pace set by": f"{pace.limit}: {pace.reason}"}
     rows["Workers"] = f"{_format_counts(pool['workers'])} ({pool['topology']})"
-    if status.is_pool_idle:
+    if status.pool_limit and status.pool_limit.suspension:
+        rows["Workers"] += f"; {status.pool_limit.suspension}"
+    elif status.is_pool_idle:
         rows["Workers"] += "; released after pool.idle_timeout_s without a shard"
     if jobs := status.jobs:
         rows["Jobs"] = f"{jobs.running_count:,} running, {jobs.queued_count:,} queued"

@@ -9,14 +9,12 @@ TIMEOUT_S = 60.0
 
 
 class EmptyPoolDetector:
-    def __init__(self, expects_workers: bool, now: float) -> None:
+    def __init__(self, now: float) -> None:
         self.lacks_workers = False
-        self._expects_workers = expects_workers
-        """False for a lab that only votes, even if pilots join it."""
         self._empty_since = now
 
     def record_sample(self, worker_count: int, has_work: bool, now: float) -> None:
-        if worker_count or not (has_work and self._expects_workers):
+        if worker_count or not has_work:
             self._empty_since = now
         lacked_workers, self.lacks_workers = self.lacks_workers, now - self._empty_since > TIMEOUT_S
         if self.lacks_workers and not lacked_workers:

@@ -12,6 +12,7 @@ import msgspec
 
 from burstmesh.config.approvals import get_amendments_digest, get_members_digest
 from burstmesh.config.run import RunConfig
+from burstmesh.directory.pool_request import PoolLimit
 from burstmesh.launch.batch.launcher import BatchLauncher
 from burstmesh.memory import was_receiving_paused
 from burstmesh.mesh.messages import Heartbeat, UpgradeOffer
@@ -19,7 +20,6 @@ from burstmesh.mesh.node import MeshNode
 from burstmesh.mesh.planning.solver import Shortfall
 from burstmesh.mesh.stall import describe_wait, has_steps_left
 from burstmesh.mesh.transfer_wait import find_transfer_wait
-from burstmesh.monitoring.core_ledger import CoreLedger
 from burstmesh.monitoring.empty_pool import EmptyPoolDetector
 from burstmesh.monitoring.link_delays import LinkDelays
 from burstmesh.monitoring.link_meter import LinkMeter, get_link_capacities
@@ -36,6 +36,7 @@ from burstmesh.monitoring.step_metrics import (
     compute_typical_step_s,
 )
 from burstmesh.monitoring.step_recorder import ReplayDetector, StepRecorder
+from burstmesh.monitoring.usage_recorder import UsageRecorder
 from burstmesh.monitoring.work_ledger import WorkLedger
 from burstmesh.net.transport import Transport
 from burstmesh.pool.demand import MeshState
@@ -63,7 +64,8 @@ class Monitor:
         recorder: StepRecorder,
         load_meter: LoadMeter,
         metrics_url: str,
-        expects_workers: bool,
+        usage: UsageRecorder,
+        get_pool_limit: Callable[[], PoolLimit],
     ) -> None:
         self.get_upgrade_offers: Callable[[], dict[str, UpgradeOffer]] = dict
         self.jobs: BatchLauncher | None = None
@@ -95,11 +97,12 @@ class Monitor:
         self._record = store.log.read_record(node.replica.head.step)
         self._committed_at = time.monotonic()
         self._work_ledger = WorkLedger(self._committed_at)
-        self._core_ledger = CoreLedger()
+        self._usage, self._core_ledger = usage, usage.core_ledger
+        self._get_pool_limit = get_pool_limit
         self._link_meter = LinkMeter()
         self._load_meter = load_meter
         self._link_delays = LinkDelays(self._committed_at)
-        self._empty_pool = EmptyPoolDetector(expects_workers, self._committed_at)
+        self._empty_pool = EmptyPoolDetector(self._committed_at)
         self._step_duration_s = 0.0
         self._stall_timeout = StallTimeout(self._committed_at)
         self._logged_wait = ""
@@ -136,7 +139,7 @@ class Monitor:
             labs=self._work_ledger.close_step(
                 plans.get(record.step),
                 record.shard_count,
-                self._core_ledger.take_core_times(),
+                self._core_ledger.take_core_times() if record.step in plans else {},
                 plans.get(record.step + 1),
             ),
             last_pools=[
@@ -145,6 +148,7 @@ class Monitor:
             ],
             is_timed=is_followed and self._finished_until < start_time,
         )
+        self._usage.add_step(metrics, self._node.settings.name)
         self._recorder.write_step(metrics)
         self._stall_timeout.close_step(metrics.is_timed, now)
         self._latest_step, speed = metrics, ""
@@ -239,6 +243,7 @@ class Monitor:
             desired_workers=self._pool.manager.launches.desired_count,
             is_pool_idle=self._pool.manager.launches.demand.is_idle,
             jobs=self.jobs.get_status() if self.jobs else None,
+            pool_limit=self._get_pool_limit(),
             relay_errors=dict(self.relay_errors),
             refusals=dict(self._transport.refusals),
             sent_bytes=sent_bytes,
@@ -346,7 +351,8 @@ class Monitor:
         peers = node.get_peers()
         self._work_ledger.sample_workers(peers, now)
         self._core_ledger.sample_usage(peers, time.time())
-        has_work = node.consensus.is_member and not node.is_finished
+        self._usage.sample_usage(peers)
+        has_work = node.consensus.is_member and not (node.is_finished or node.is_vote_only)
         has_work = has_work and not self._pool.manager.launches.demand.is_idle
         has_work = has_work and not was_receiving_paused()  # No worker can register meanwhile.
         self._empty_pool.record_sample(self._pool.get_capacity().worker_count, has_work, now)
@@ -371,6 +377,7 @@ class Monitor:
         uplink, downlink = get_link_capacities(heartbeat, peers) if heartbeat else (None, None)
         plan = self._node.steps.get_plans().get(self._node.replica.step)
         usage = heartbeat.pool.usage if heartbeat else None
+        totals = self._usage.ledger.labs.get(name)
         recent_work = [step.labs[name] for step in self._recent_steps if name in step.labs]
         link = self._node.neighbors.get_link(name)
         route = link.get_statistics() if link else None
@@ -388,8 +395,9 @@ class Monitor:
             fault_count=heartbeat.faults.fault_count if heartbeat else 0,
             version=heartbeat.version if heartbeat else None,
             core_count=usage.core_count if usage else None,
-            core_seconds=usage.totals.held_s if usage else None,
-            useful_core_seconds=usage.totals.useful_s if usage else None,
+            core_seconds=totals.held_s if totals else None,
+            useful_core_seconds=totals.useful_s if totals else None,
+            total_tokens=round(totals.tokens) if totals else None,
             core_shares=compute_core_shares(recent_work),
             relay=route.relay_name if route else None,
             is_punched=bool(route and route.is_punched),

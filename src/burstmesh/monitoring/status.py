@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeAlias
 import msgspec
 
 from burstmesh.config.approvals import ApprovalSequences
+from burstmesh.directory.pool_request import PoolLimit
 from burstmesh.directory.sockets import connect_socket, read_held_socket, serve_socket
 from burstmesh.errors import InputError
 from burstmesh.launch.batch.launcher import JobStatus
@@ -59,7 +60,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     core_count: float | None = None
     core_seconds: float | None = None
     useful_core_seconds: float | None = None
-    """These two are totals since the member's process started."""
+    total_tokens: int | None = None
+    """These three are the member's totals in the whole run, as it has last announced them."""
     core_shares: dict[str, float] = {}
     """The uses of the member's cores in the recent steps."""
     relay: str | None = None
@@ -146,6 +148,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_pool_idle: bool = False
     """The pool has released its workers after `pool.idle_timeout_s`."""
     jobs: JobStatus | None = None
+    pool_limit: PoolLimit | None = None
     refusals: dict[str, str]
     relay_errors: dict[str, str] = {}
     """Why this peer is not registered with a relay that it needs."""

@@ -32,6 +32,8 @@ from burstmesh.monitoring.monitor import Monitor
 from burstmesh.monitoring.status import STARTING_SOCKET_NAME, serve_status
 from burstmesh.monitoring.step_recorder import StepRecorder
 from burstmesh.monitoring.timeline import TimelineRecorder
+from burstmesh.monitoring.usage_ledger import UsageLedger
+from burstmesh.monitoring.usage_recorder import UsageRecorder
 from burstmesh.net.member_network import MemberNetwork
 from burstmesh.net.runtime import AsyncioRuntime, run_process
 from burstmesh.net.transport import start_task
@@ -85,7 +87,8 @@ class Peer:
         runtime.event_listeners.append(TimelineRecorder(runtime, directory).record_event)
         recorder = StepRecorder(runtime, directory)
         runtime.event_listeners.append(recorder.record_event)
-        network = self._open_network()
+        ledger = UsageLedger(runtime, directory, config.name)
+        network = self._open_network(ledger)
         transport = network.transport
         founders_id = load_founders_id(directory / FOUNDERS_FILE_NAME)
         protocol = build_mesh_protocol(stored.identity, opened.founders, opened.layout, founders_id)
@@ -103,6 +106,8 @@ class Peer:
         self._router = MemberRouter(node, network, protocol)
         route_task = start_task(self._router.monitor_routes())
         notice_task = asyncio.create_task(self._notices.send_notices())
+        usage = UsageRecorder(ledger, pool.usage, self._workers.pilots, network)
+        node.get_pool_usage = usage.get_pool_usage
         try:
             self._monitor = Monitor(
                 opened.run,
@@ -114,7 +119,8 @@ class Peer:
                 recorder,
                 LoadMeter(runtime, node, lambda: network.relay_server.forwarded_bytes),
                 metrics_url,
-                not node.is_vote_only,
+                usage,
+                lambda: self._workers.limiter.limit,
             )
             run_id = stored.identity.fingerprint.hex() + stored.identity.fork_id + founders_id
             upgrader = Upgrader(runtime, node, opened.own_member, run_id)
@@ -159,6 +165,7 @@ class Peer:
             notice_task.cancel()
             route_task.cancel()
             self._workers.release_pilots(node)
+            usage.close()
             pool.close()
             network.close()
             if self._workers.jobs:
@@ -168,7 +175,7 @@ class Peer:
     def list_other_kept_steps(self) -> list[int]:
         return [step for steps in self._node.faults.member_kept_steps.values() for step in steps]
 
-    def _open_network(self) -> MemberNetwork:
+    def _open_network(self, ledger: UsageLedger) -> MemberNetwork:
         opened, fork_id = self._opened, self._opened.stored.identity.fork_id
         network = self._network = MemberNetwork(
             opened.credential, opened.directory, opened.config.relays, opened.config.hole_punching
@@ -181,7 +188,7 @@ class Peer:
         # A peer that only dials out still needs a port for its own machine's workers.
         address = opened.config.listen or "127.0.0.1:0"
         address = format_address(parse_address(address)[0], network.transport.listen(address))
-        self._workers = WorkerAccess(self._runtime, opened, network.transport, address)
+        self._workers = WorkerAccess(self._runtime, opened, network.transport, address, ledger)
         return network
 
     def _create_core(self) -> PeerCore:
@@ -222,8 +229,7 @@ class Peer:
         )
         node = self._node = core.node
         node.worker_memory_bytes = config.launcher.memory_cap_bytes
-        node.is_vote_only = not (config.launcher.kind == "external" or config.pool.workers)
-        node.get_pool_usage = core.pool.usage.get_usage
+        node.is_vote_only = self._workers.limiter.is_vote_only
         stored.corpus.added_streams.list_servers = node.manifests.list_servers
         return core
 

@@ -248,7 +248,7 @@ class Pool:
         self.manager.launches.set_active(is_active)
         self.manager.audit_launches.set_active(is_active)
 
-    def update_demand(self, mesh: MeshState) -> bool:
+    def update_demand(self, mesh: MeshState, max_workers: int) -> bool:
         """Release or launch workers, and return the result of `WorkerDemand.update_state`."""
         manager, launches = self.manager, self.manager.launches
         has_shards, previous_count = (
@@ -256,6 +256,7 @@ class Pool:
             launches.desired_count,
         )
         has_workers = any(not w.registration.is_aggregator for w in manager.ready)
+        self.context.config = replace(self.context.config, workers=max_workers)
         is_needed = launches.demand.update_state(mesh, has_shards, has_workers)
         if launches.desired_count != previous_count:
             launches.release_workers()
