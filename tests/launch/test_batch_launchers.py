@@ -1,6 +1,7 @@
 """The `slurm` and `htcondor` launchers, against a private installation of each batch system."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -19,7 +20,7 @@ from burstmesh.net.identity import create_member_credential
 from tests.support.batch_systems import run_batch_system
 from tests.support.meshes import wait_until, write_reference
 from tests.support.running_peers import get_status, kill_peer, wait_for_progress, wait_for_status
-from tests.support.runs import CLI_COMMAND, list_checksums, write_run
+from tests.support.runs import CLI_COMMAND, list_checksums, run_cli, write_run
 
 SPECIAL_TEXT = "a b'c\"$(touch injected)`touch injected`;%j,#\\x"
 
@@ -112,6 +113,7 @@ def test_restarted_peer_adopts_its_jobs_and_a_stopped_one_cancels_them(system, t
     with mesh:
         wait_until(lambda: count_workers(peer) == 5)
         wait_for_status(peer, lambda status: status.pool["workers"]["aggregator"] == 1)
+        ready_at = time.monotonic()
         jobs, description = system.list_jobs(), system.describe_jobs()
         assert len(jobs) == 2 and option.partition("=")[2].strip() in description
 
@@ -127,11 +129,19 @@ def test_restarted_peer_adopts_its_jobs_and_a_stopped_one_cancels_them(system, t
         assert not any(token_start.encode() in text for text in texts)
 
         kill_peer(peer)
+        time.sleep(10)  # The jobs hold their cores meanwhile.
         peer.start()
         wait_until(lambda: count_workers(peer) == 5)
         wait_for_progress(peer)
         assert system.list_jobs() == jobs
+        held_s = time.monotonic() - ready_at
     wait_until(lambda: not system.list_jobs())
+    if system.kind == "slurm":
+        usage = json.loads(run_cli("usage", peer.directory, "--json").stdout)
+        rounding_s = 5 * 2  # Slurm counts whole seconds.
+        assert (
+            5 * held_s < 3600 * usage["held_core_hours"] < system.read_core_seconds() + rounding_s
+        )
     assert not [*tmp_path.rglob("injected"), *peer.directory.glob("jobs/*.sh")]
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import map_held_out_files, relocate_streams
 from burstmesh.config.corpus_root import CorpusMove, find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.limits import LimitsConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -87,6 +88,7 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     data: LocalDataConfig = LocalDataConfig()
     storage: StorageConfig = StorageConfig()
     metrics: MetricsConfig = MetricsConfig()
+    limits: LimitsConfig = LimitsConfig()
 
     def __post_init__(self) -> None:
         try:

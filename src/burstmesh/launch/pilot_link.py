@@ -1,7 +1,9 @@
 """A pilot's own link to its peer: outages, renewals, the host's plan and the run's end."""
 
+import secrets
+import time
 from collections.abc import Callable
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
@@ -26,7 +28,21 @@ class WorkersNeeded(msgspec.Struct, tag=True):
     """Repeated while the pool has shards, or waits for its first worker."""
 
 
-PILOT_PROTOCOL = WireProtocol("pilot", RunFinished | HostPlan | ReceivingPaused | WorkersNeeded)
+class Allocation(msgspec.Struct, tag=True):
+    """A pilot's first message on each link."""
+
+    pilot_id: Annotated[str, msgspec.Meta(max_length=32)]
+    core_count: Annotated[float, msgspec.Meta(ge=0, le=1e7)]
+    age_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+PILOT_PROTOCOL = WireProtocol(
+    "pilot", RunFinished | HostPlan | ReceivingPaused | WorkersNeeded | Allocation
+)
+MAX_PILOT_COUNT = 2048
+"""The peer remembers the ages of this many of the latest pilots."""
+_PILOT_ID = secrets.token_hex(8)
+_STARTED_AT = time.monotonic() - time.process_time()
 
 
 class PilotServer:
@@ -35,6 +51,25 @@ class PilotServer:
     def __init__(self) -> None:
         self._uninformed_links: set[Link] = set()
         self._host_plan: HostPlan | None = None
+        self.counted_ages_s: dict[str, float] = {}
+        """By pilot id. With those of an earlier process, the time between the two counts once."""
+        self._allocations: dict[Link, tuple[Allocation, float]] = {}
+        self._held_s = 0.0
+
+    def measure_held_s(self) -> float:
+        """Return the core-seconds of the pilots that this process has counted."""
+        for allocation, received_at in self._allocations.values():
+            age_s = allocation.age_s + time.monotonic() - received_at
+            counted_s = self.counted_ages_s.pop(allocation.pilot_id, 0.0)
+            self._held_s += allocation.core_count * max(0.0, age_s - counted_s)
+            self.counted_ages_s[allocation.pilot_id] = max(age_s, counted_s)
+        while len(self.counted_ages_s) > max(MAX_PILOT_COUNT, len(self._allocations)):
+            del self.counted_ages_s[next(iter(self.counted_ages_s))]
+        return self._held_s
+
+    def close_links(self) -> None:
+        for link in list(self._uninformed_links):
+            link.close()
 
     def announce_host_plan(self, plan: HostPlan) -> None:
         if plan != self._host_plan:
@@ -55,10 +90,14 @@ class PilotServer:
             link.send(self._host_plan)
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
-        raise ProtocolError("a peer accepts no message from a pilot")
+        if not isinstance(message, Allocation) or link in self._allocations:
+            raise ProtocolError("a peer accepts only one Allocation from a pilot")
+        self._allocations[link] = message, time.monotonic()
 
     def handle_close(self, link: Link) -> None:
         self._uninformed_links.discard(link)
+        self.measure_held_s()
+        self._allocations.pop(link, None)
 
 
 class PilotClient:
@@ -71,7 +110,9 @@ class PilotClient:
         on_open: Callable[[], None],
         on_host_plan: Callable[[HostPlan], None],
         on_pause: Callable[[], None],
+        core_count: float = 0.0,
     ) -> None:
+        self._core_count = core_count
         self.transport = Transport(credential)
         self.is_run_finished = False
         self.idle_s = 0.0
@@ -93,6 +134,7 @@ class PilotClient:
             self.failed_link, self._link = self._link, self._dial_peer()
 
     def handle_open(self, link: Link) -> None:
+        link.send(Allocation(_PILOT_ID, self._core_count, time.monotonic() - _STARTED_AT))
         self._on_open()
         self.failed_link = None
 

@@ -11,9 +11,10 @@ from burstmesh.pool.usage import CoreTime
 
 
 class CoreLedger:
-    def __init__(self) -> None:
+    def __init__(self, unlogged: Mapping[str, CoreTime] | None = None) -> None:
         self._totals: dict[str, CoreTime] = {}
-        self._increases: defaultdict[str, CoreTime] = defaultdict(CoreTime)
+        self.unlogged: defaultdict[str, CoreTime] = defaultdict(CoreTime, unlogged or {})
+        """Since the last call of `take_core_times`, which may have been in an earlier process."""
         self._last_pools: dict[int, LastPool] = {}
         self._end_times: dict[int, float] = {}
         self._seen_ends: dict[str, tuple[int, str, float]] = {}
@@ -27,8 +28,8 @@ class CoreLedger:
             )
             if totals.held_s < previous.held_s:  # The lab's peer has restarted.
                 previous = CoreTime()
-            columns = zip(*map(astuple, (self._increases[name], totals, previous)), strict=True)
-            self._increases[name] = CoreTime(*(s + max(0, new - old) for s, new, old in columns))
+            columns = zip(*map(astuple, (self.unlogged[name], totals, previous)), strict=True)
+            self.unlogged[name] = CoreTime(*(s + max(0, new - old) for s, new, old in columns))
             self._totals[name] = totals
             if end and self._seen_ends.get(name) != (key := (end.step, end.machine, end.delay_s)):
                 self._seen_ends[name] = key
@@ -46,7 +47,7 @@ class CoreLedger:
 
     def take_core_times(self) -> dict[str, CoreTime]:
         """Return each lab's core time since the previous call."""
-        increases, self._increases = self._increases, defaultdict(CoreTime)
+        increases, self.unlogged = self.unlogged, defaultdict(CoreTime)
         return dict(increases)
 
     def take_last_pools(self) -> list[LastPool]:

@@ -44,7 +44,7 @@ class WorkerDemand:
     def add_step(self, shard_count: int, worker_count: int) -> None:
         """A pool whose launches are queued gets few shards, which must not cancel the launches."""
         self._has_new_shards |= shard_count > 0
-        if worker_count >= min(self.get_worker_count(), 2 * shard_count + 2):
+        if worker_count >= min(self.get_worker_count(), 2 * shard_count + 2) > 0:
             self._shard_counts.append(shard_count)
         elif self._shard_counts:
             self._shard_counts.append(max(shard_count, *self._shard_counts))

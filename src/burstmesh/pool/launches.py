@@ -200,6 +200,16 @@ class Launches:
             logger.error("%s: %s", subject, detail.strip())
         return summary
 
+    def replace_launcher(self, create_launcher: Callable[[], Launcher | None]) -> bool:
+        """Return False, and change nothing, while a worker of the present one has not exited."""
+        if self._launched or not self._launcher:
+            return False
+        self._launcher.close()
+        self._launcher = create_launcher()
+        assert self._launcher
+        self._launcher.start(self)
+        return True
+
     def close(self) -> None:
         self.is_active = False
         if self._launcher:

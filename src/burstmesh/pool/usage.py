@@ -4,7 +4,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Annotated, Literal, TypeAlias
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -16,6 +16,7 @@ from burstmesh.pool.workers import WorkerManager
 from burstmesh.transfer.messages import CpuSet, Name, Quantity, Report
 
 DelayCause = Literal["slow attempt", "queued attempt", "death", "straggler", "audit", "transfer"]
+Total: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e24)]
 _SAMPLE_INTERVAL_S = 0.02
 """For each 100 workers. A sample reads them all, and each of their connections requests one."""
 
@@ -32,6 +33,20 @@ class CoreTime(msgspec.Struct, frozen=True, array_like=True):
     """The CPU time of the workers' and aggregators' other threads, and of their start-up."""
     shard_count: Quantity = 0
     """The delivered shards that `useful_s` stands for."""
+
+
+class LabTotals(msgspec.Struct, frozen=True, array_like=True):
+    """A lab's contribution to the whole run."""
+
+    tokens: Total = 0
+    held_s: Total = 0.0
+    """Core-seconds: the whole life of pilots, and the connected time of other workers."""
+    useful_s: Total = 0.0
+    sent_bytes: Total = 0
+    received_bytes: Total = 0
+    """These two count the links to other members, and what the peer relays."""
+    pool_sent_bytes: Total = 0
+    pool_received_bytes: Total = 0
 
 
 class PoolEnd(msgspec.Struct, frozen=True, array_like=True):
@@ -52,6 +67,7 @@ class PoolUsage(msgspec.Struct, frozen=True, array_like=True):
     end: PoolEnd | None = None
     shard_counts: dict[int, int] = {}
     """The part of `totals.shard_count` that belongs to each recent step."""
+    run_totals: LabTotals = LabTotals()
 
 
 @dataclass
@@ -68,6 +84,8 @@ class UsageMeter:
         self._manager = manager
         self._core_count = self._held_s = self._useful_s = self._repeated_s = self._transfer_s = 0.0
         self._shard_count = 0
+        self.launched_held_s = 0.0
+        """The part of the held time that is neither a pilot's nor the audit worker's."""
         self._delivered_shards: dict[int, set[int]] = {}
         """By recent step. After a retraction, the pool delivers a step's shards again."""
         self._sampled_at = context.runtime.get_time()
@@ -85,6 +103,11 @@ class UsageMeter:
         self._held_since = {w.cpu_set: previous.get(w.cpu_set, self._sampled_at) for w in workers}
         core_count = self._core_count = sum(s.core_count * s.core_share for s in self._held_since)
         self._held_s += core_count * (now - self._sampled_at)
+        launched = {
+            w.cpu_set for w in workers if not (w.registration.is_replaceable or w.is_audit_worker)
+        }
+        launched_count = sum(cpu_set.core_count * cpu_set.core_share for cpu_set in launched)
+        self.launched_held_s += launched_count * (now - self._sampled_at)
         self._sampled_at = now
         return core_count
 
