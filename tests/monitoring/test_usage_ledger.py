@@ -55,3 +55,12 @@ def test_csv_cell_is_no_formula(tmp_path):
     (tmp_path / "peer.toml").write_text('name = "ada"')
     record_process(tmp_path, 5, {"=1+1": LabTotals(3)})
     assert "\n'=1+1,3," in run_cli("usage", tmp_path, "--csv").stdout
+
+
+def test_ledger_of_a_moved_directory_writes_nothing_at_its_old_path(tmp_path):
+    (directory := tmp_path / "ada").mkdir()
+    ledger = UsageLedger(Process(World(0), "peer"), directory, "ada")
+    directory.rename(tmp_path / "moved")
+    directory.mkdir()
+    ledger.close({}, {})
+    assert not list(directory.iterdir())

@@ -16,7 +16,7 @@ def sample_workers(simulated, duration_s, get_state):
     """Return the number of launched workers at each second."""
     counts = []
     for second in range(duration_s):
-        simulated.pool.update_demand(get_state(second))
+        simulated.pool.update_demand(get_state(second), simulated.pool.context.config.workers)
         simulated.world.run_events(simulated.world.time + 1)
         counts.append(len(simulated.launcher.workers))
     return counts

@@ -6,6 +6,7 @@ usage.json has the latest ones, and usage.jsonl their history.
 
 import contextlib
 import logging
+import os
 import threading
 import time
 from collections.abc import Mapping
@@ -44,6 +45,7 @@ class UsageLedger:
         self.restored = (read_samples(directory) or [UsageSample()])[-1]
         self.labs = {name: LabTotals()} | self.restored.labs
         self._runtime, self._directory, self._name = runtime, directory, name
+        self._directory_status = directory.stat()
         self._initial = self.labs[name]
         self._started_at, self._saved_at, self._appended_at = (
             runtime.get_time(),
@@ -85,6 +87,8 @@ class UsageLedger:
                 return
             self._is_closed = is_last
             try:
+                if not os.path.samestat(self._directory.stat(), self._directory_status):
+                    return  # The directory has been moved, so the peer is about to exit.
                 replace_shared_file(self._directory / STATE_FILE_NAME, msgspec.json.encode(sample))
                 if is_kept or interval != self._appended_at // HISTORY_INTERVAL_S:
                     line = msgspec.json.encode(UsageSample(sample.unix_time, sample.labs))
