@@ -12,6 +12,8 @@ _HOURS = re.compile(r"((?:[01]\d|2[0-3]):[0-5]\d)-((?:[01]\d|2[0-3]):[0-5]\d|24:
 
 
 class LimitsConfig(Section, frozen=True, kw_only=True):
+    upload_mbit: Annotated[float, msgspec.Meta(ge=1)] | None = None
+    """The most that the peer sends to other labs, in Mbit/s. Its own workers do not count."""
     core_hours: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """The most that the pool holds in the whole run."""
     hours: str | None = None
