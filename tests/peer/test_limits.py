@@ -29,6 +29,12 @@ def wait_for_workers(peer, count):
     wait_for_status(peer, has_count)
 
 
+def assert_only_votes(peer):
+    """A restarted peer that is two steps behind is briefly not healthy."""
+    wait_for_status(peer, lambda status: status.is_healthy)
+    assert not get_status(peer).pool["counters"].get("launch")
+
+
 def read_usage(directory, *options):
     lines = run_cli("usage", directory, "--json", *options).stdout.splitlines()
     return {row["lab"]: row for row in map(json.loads, lines)}
@@ -46,8 +52,7 @@ def test_paused_lab_votes_and_its_pause_and_size_outlast_a_restart(tmp_path):
         kill_peer(peer)
         peer.start()
         wait_for_progress(peer, other)  # With two members, each step needs this vote.
-        status = get_status(peer)
-        assert status.is_healthy and not status.pool["counters"].get("launch")
+        assert_only_votes(peer)
         assert "up to 1 workers" in run_cli("pool", peer.directory, "resume").stdout
         wait_for_workers(peer, 1)
         error = run_cli("pool", peer.directory, "resize", 3, expected_status=2).stderr
@@ -96,9 +101,8 @@ def test_labs_at_their_limits_only_vote_also_after_a_restart(tmp_path):
         limited.start()
         wait_for_progress(*mesh.peers)
         for peer in (limited, closed):
-            status = get_status(peer)
-            assert status.is_healthy and not status.pool["counters"].get("launch")
-        assert all(member.is_voting for member in get_status(working).members)
+            assert_only_votes(peer)
+        wait_for_status(working, lambda status: all(m.is_voting for m in status.members))
     usage = read_usage(mesh.directory)
     assert usage["peer-0"]["held_core_hours"] * 3600 >= 6
     assert usage["peer-1"]["held_core_hours"] == usage["peer-1"]["tokens"] == 0

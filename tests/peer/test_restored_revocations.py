@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -13,6 +13,7 @@ from burstmesh.config.members import (
     load_members,
     load_membership_step,
 )
+from burstmesh.config.peer import PeerConfig
 from burstmesh.directory.approval_files import load_ledger
 from burstmesh.net import revocation_file
 from burstmesh.net.revocation_file import (
@@ -118,9 +119,10 @@ def test_lone_member_admits_workers_before_it_recomputes_its_own_change(
 
 
 def test_credential_file_is_renewed_only_with_the_members_copy(tmp_path):
-    runtime, opened = Mock(), Mock(directory=tmp_path)
-    opened.config.launcher = LauncherConfig(credential_file="credential")
-    access = WorkerAccess(runtime, opened, Mock(), "127.0.0.1:1")
+    runtime, opened = Mock(), MagicMock(directory=tmp_path)
+    opened.config = PeerConfig(name="a", launcher=LauncherConfig(credential_file="credential"))
+    (tmp_path / "peer.toml").write_text('name = "a"')
+    access = WorkerAccess(runtime, opened, Mock(), "127.0.0.1:1", MagicMock())
     access.start_credential_renewal()
     assert runtime.submit.call_count == 0
     for _ in range(2):
