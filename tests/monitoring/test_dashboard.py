@@ -308,3 +308,23 @@ def test_page_names_a_peer_that_is_paused_repeatedly(tmp_path, browser):
         finally:
             is_done.set()
             thread.join()
+
+
+def test_page_of_a_peer_that_was_down_has_the_totals_of_all_labs(tmp_path, browser):
+    mesh, url = create_mesh(tmp_path, [0, 1, 1], steps=30)
+    with mesh:
+        mesh.wait_for_step(0)
+        peer, *others = mesh.peers
+        peer.send_signal(signal.SIGKILL)
+        assert peer.wait_for_exit() == -signal.SIGKILL
+        wait_until(lambda: all(other.has_step(30) for other in others))
+        peer.start()
+        mesh.wait_for_step()
+        browser.get(url)
+
+        def count_tokens():
+            cells = [row[2] for row in get_member_rows(browser).values()]
+            return sum(int(cell.replace(",", "")) for cell in cells if cell != "-")
+
+        expected_count = sum(step.tokens for step in mesh.read_steps()[0])
+        wait_until(lambda: count_tokens() == expected_count)

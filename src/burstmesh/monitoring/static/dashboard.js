@@ -53,6 +53,8 @@ function createMemberRow(member, leader) {
     member.name,
     state,
     formatNumber(member.step),
+    formatNumber(member.total_tokens),
+    formatNumber(member.core_seconds, 1, 1 / 3600),
     formatNumber(member.shard_share, 0, 100, "%"),
     formatNumber(member.worker_count),
     formatNumber(member.core_count, 1),
