@@ -432,15 +432,21 @@ def retain_buffer(buffer: Buffer) -> Buffer:
     return array.data
 
 
+def create_anonymous_file(name: str) -> int:
+    """conda-forge's Python has no `os.memfd_create`."""
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"memfd_create failed for {name}")
+    return descriptor
+
+
 def create_shared_file(name: str, byte_count: int) -> tuple[int, mmap.mmap]:
     """Return the descriptor and the mapping of an unlinked file, whose link contains `name`."""
     budget = _budgets[-1] if _budgets and byte_count >= MIN_MAPPED_BYTES else None
     is_spilled = budget and not budget.reserve_bytes(byte_count)
     if budget and is_spilled and (file := budget.create_spill_file(name, byte_count)):
         return file
-    # conda-forge's Python has no `os.memfd_create`.
-    if (descriptor := _libc.memfd_create(name.encode(), _MFD_CLOEXEC)) < 0:
-        raise OSError(ctypes.get_errno(), f"memfd_create failed for {name}")
+    descriptor = create_anonymous_file(name)
     os.ftruncate(descriptor, byte_count)
     mapping = mmap.mmap(descriptor, byte_count)
     return descriptor, budget.add_resident(mapping) if budget else mapping

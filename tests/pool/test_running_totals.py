@@ -3,20 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.testbed.simulator.network import Disorder
 from burstmesh.testbed.simulator.pool_scenario import FIRST_TOTALS_SEED
 from burstmesh.testbed.simulator.runner import run_pool_seed
-from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
-from burstmesh.training import partial
-from burstmesh.training.shards import ShardSet
-from burstmesh.transfer import reducer
 from tests.support.pool_simulation import AMPLE_CAP_BYTES, SHARD_S, SimulatedPool
 
 HOST_COUNT, CORE_COUNT = 3, 2
 ROUND_SHARDS = HOST_COUNT * CORE_COUNT
-COUNTED_EVENTS = ("attempt", "retry", "group", "total_lost", "totals_flushed")
+COUNTED_EVENTS = ("attempt", "retry", "group", "total_lost", "totals_flushed", "sender_replaced")
 
 
 def create_pool(round_count, workers_per_host=3, bits=5.0, profile=None, **settings):
@@ -35,7 +30,7 @@ def create_pool(round_count, workers_per_host=3, bits=5.0, profile=None, **setti
 
 
 def list_totals(simulated):
-    return [node for node in simulated.pool.step.groups.list_nodes() if node.released_shard_count]
+    return [t for t in simulated.pool.step.groups.list_totals() if t.finished_shard_count]
 
 
 def wait_for_partly_added_task(simulated, is_open):
@@ -91,16 +86,88 @@ def test_sums_that_exceed_an_aggregator_are_sent_without_a_delay():
     assert simulated.counters["totals_flushed"] == 1 < simulated.counters["group"]
 
 
+def list_host_processes(simulated, total):
+    records = simulated.pool.step.topology.list_workers(total.domain)
+    return [simulated.get_worker(record) for record in records]
+
+
+@pytest.mark.parametrize("cache_count", [0, 1])
 @pytest.mark.parametrize("fault", ["killed", "paused", "slowed"])
 @pytest.mark.parametrize("is_open", [True, False])
-def test_a_failed_aggregator_costs_only_the_shards_of_its_host(is_open, fault):
-    simulated = create_pool(3)
+def test_a_failed_aggregator_costs_no_shard(is_open, fault, cache_count):
+    simulated = create_pool(3, profile={"cache_count": cache_count})
     simulated.start_step()
-    (total,) = wait_for_partly_added_task(simulated, is_open).parents
+    total = wait_for_partly_added_task(simulated, is_open).total
+    assert total.role.worker.registration.is_aggregator
     simulated.apply_fault(simulated.get_worker(total.role.worker), fault)
     simulated.finish_step()
-    assert simulated.counters["total_lost"] == 1 or fault == "slowed"
+    assert (simulated.counters["total_lost"], simulated.counters["retry"]) == (0, 0)
+    assert simulated.counters["attempt"] == 3 * ROUND_SHARDS
+
+
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_total_outlasts_its_aggregator_and_all_workers_that_have_added_to_it(is_open):
+    simulated = create_pool(3, profile={"cache_count": 1})
+    simulated.start_step()
+    total = wait_for_partly_added_task(simulated, is_open).total
+    finished = [task for task in total.list_tasks() if not task.needed]
+    for process in list_host_processes(simulated, total):
+        if not process.cached_stripe:
+            process.stop("killed")
+    simulated.finish_step()
+    assert finished and not any(task.lost_workers for task in finished)
+    assert (simulated.counters["total_lost"], simulated.counters["retry"]) == (0, CORE_COUNT)
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_failed_host_costs_only_its_own_shards(is_open, fault):
+    simulated = create_pool(3)
+    simulated.start_step()
+    total = wait_for_partly_added_task(simulated, is_open).total
+    for process in list_host_processes(simulated, total):
+        simulated.apply_fault(process, fault)
+    simulated.finish_step()
+    assert simulated.counters["total_lost"] == 1
     assert simulated.counters["attempt"] <= 3 * (ROUND_SHARDS + CORE_COUNT)
+
+
+@pytest.mark.parametrize("kills_sender", [False, True])
+def test_a_retry_on_another_host_adds_to_the_first_total(kills_sender):
+    simulated = create_pool(3)
+    simulated.start_step()
+    task = wait_for_partly_added_task(simulated, is_open=False)
+    for process in list_host_processes(simulated, task.total):
+        if not process.is_aggregator:
+            process.process.pause()
+    simulated.wait_until(lambda: task.role and task.role.inlet)
+    if kills_sender:
+        simulated.wait_until(lambda: task.role.produced & ~task.needed)
+        for process in list_host_processes(simulated, task.total):
+            process.process.resume()
+        simulated.get_worker(task.role.inlet.worker).stop("killed")
+    simulated.finish_step()
+    assert not simulated.counters["total_lost"]
+    assert bool(simulated.counters["sender_replaced"]) == kills_sender
+
+
+def test_no_total_is_lost_under_the_standard_faults():
+    faults = replace(STANDARD_FAULTS, step_seconds=SHARD_S / 2)
+    simulated = create_pool(3, faults=faults, profile={"cache_count": 1})
+    for _ in range(8):
+        simulated.run_step()
+    assert simulated.counters["fault:worker_kill"] > 5 < simulated.counters["fault:slow_worker"]
+    assert simulated.counters["totals_flushed"] and not simulated.counters["total_lost"]
+
+
+def test_a_host_whose_workers_cannot_open_the_segment_sends_without_it():
+    simulated = create_pool(3)
+    for worker in simulated.launcher.workers.values():
+        if not worker.is_aggregator:
+            worker.memory.open_file = lambda location: None
+    for _ in range(2):
+        simulated.run_step()
+        assert simulated.counters["total_lost"] == HOST_COUNT
 
 
 @pytest.mark.parametrize("leaf_probability", [0, 1])
@@ -120,33 +187,26 @@ def test_a_total_that_opens_with_partly_delivered_retries_sends_all_chunks_of_la
         6, workers=2, cap_bytes=2 * 10**9, get_bits=lambda _: 5.0, profile=profile
     )
     simulated.run_step()
+    (segment,) = simulated.pool.context.total_segments.values()
+    segment.is_usable = False  # So the first round forms a group, which sends to the peer.
     simulated.start_step()
-    groups = simulated.pool.step.groups
-
-    def list_open_totals():
-        return [node for node in groups.list_nodes() if node.is_open]
 
     def list_partly_delivered(tasks):
         return [task for task in tasks if task.missing != task.assignment.gradient_indices]
 
-    def kill_aggregator():
-        """Without a total, the first round forms a group, which sends to the peer."""
-        for total in list_open_totals():
-            if total.role and total.role.worker.name in simulated.launcher.workers:
-                simulated.get_worker(total.role.worker).stop("killed")
-        return list_partly_delivered(simulated.tasks)
-
-    simulated.wait_until(kill_aggregator)
-    for record in simulated.pool.manager.list_computing():
-        simulated.get_worker(record).stop("killed")
-    simulated.wait_until(list_open_totals)
-    (total,) = list_open_totals()
+    simulated.wait_until(lambda: list_partly_delivered(simulated.tasks))
+    segment.is_usable = True
+    for worker in list(simulated.launcher.workers.values()):
+        worker.stop("killed")
+    groups = simulated.pool.step.groups
+    simulated.wait_until(groups.list_totals)
+    (total,) = groups.list_totals()
     assert list_partly_delivered(total.list_tasks()) == total.list_tasks()
     simulated.finish_step()
-    assert len(total.shards) == 6
+    assert len(total.shards) > 2
 
 
-def test_totals_leave_without_a_late_task():
+def test_totals_leave_without_that_of_a_late_task():
     simulated = create_pool(3)
     simulated.start_step()
     task = wait_for_partly_added_task(simulated, is_open=False)
@@ -154,58 +214,33 @@ def test_totals_leave_without_a_late_task():
     def kill_attempt():
         if task.role and task.role.worker.name in simulated.launcher.workers:
             simulated.get_worker(task.role.worker).stop("killed")
-        return simulated.tasks == [task]
+        return all(other.total is task.total for other in simulated.tasks)
 
     simulated.wait_until(kill_attempt, 4 * SHARD_S)
     simulated.finish_step()
-    assert simulated.counters["group_divided"]
+    assert simulated.counters["group_divided"] and not simulated.counters["total_lost"]
     other_attempts = [a for a in task.assignment.attempts if a.task.indices != task.indices]
     assert len(other_attempts) == 3 * ROUND_SHARDS - 1
-
-
-def test_the_checker_finds_a_retried_shard_that_is_added_twice(monkeypatch):
-    def fail_attempt(scheduler, attempt):
-        original_fail(scheduler, attempt)
-        attempt.task.input_id += 1 << 20
-        attempt.task.received = {}
-
-    def create_input(self, node, spec):
-        source = original_create(self, node, spec)
-        source.pending, source.received = spec.chunks.mask, 0
-        return source
-
-    def merge_shards(shard_sets):
-        return ShardSet.from_indices(shard for shards in shard_sets for shard in shards)
-
-    simulated = create_pool(3)
-    original_fail, original_create = Scheduler.fail_attempt, reducer.Reducer._create_input
-    monkeypatch.setattr(Scheduler, "fail_attempt", fail_attempt)
-    monkeypatch.setattr(reducer.Reducer, "_create_input", create_input)
-    for module in (partial, reducer):
-        monkeypatch.setattr(module, "merge_shards", merge_shards)
-    simulated.start_step()
-    task = wait_for_partly_added_task(simulated, is_open=True)
-    simulated.get_worker(task.role.worker).stop("killed")
-    with pytest.raises(ViolationError, match=r"gradient chunk \d+ is wrong"):
-        simulated.finish_step()
 
 
 def test_the_shards_of_a_total_that_is_lost_after_the_flush_join_the_same_gradient():
     simulated = create_pool(2, plan={"max_threads": CORE_COUNT})
     _, _, expected_bytes = simulated.measure_step()
 
-    def kill_aggregator():
+    def kill_host():
         simulated.wait_until(lambda: any(not total.is_open for total in list_totals(simulated)))
-        simulated.get_worker(list_totals(simulated)[0].role.worker).stop("killed")
+        for process in list_host_processes(simulated, list_totals(simulated)[0]):
+            process.stop("killed")
 
-    assert simulated.measure_step(kill_aggregator)[2] < 1.1 * expected_bytes
+    assert simulated.measure_step(kill_host)[2] < 1.1 * expected_bytes
     assert simulated.counters["total_lost"] == 1
 
 
 def test_attempts_whose_sums_exceed_their_memory_still_form_one_gradient():
     simulated = create_pool(3, bits=22.0, profile={"cache_count": 1})
     simulated.run_step()
-    assert any(attempt.was_blocked for attempt in simulated.pool.step.scheduler.attempts.values())
+    plan, gradient_bytes = simulated.scaled_model.plan, simulated.scaled_model.layout.size * 22 / 8
+    assert gradient_bytes > plan.sum_bytes + plan.arena_bytes
     assert simulated.counters["group"] == 1
 
 

@@ -22,7 +22,7 @@ def test_a_sum_that_repeats_a_shard_is_refused():
     """The peer never gives a node overlapping inputs, so only this test reaches the check."""
     chunks, listener = build_layout(2, is_tied=False).gradient_chunks, Mock()
     runtime = SimpleNamespace(submit=lambda _, job, on_done: on_done(job()))
-    reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener, Mock())
+    reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener)
     gradient_indices, link = ChunkSet.from_indices([0]), Mock()
     inputs = [InputSpec(i, ShardSet.from_range(i, i + 2), gradient_indices) for i in range(2)]
     reducer.set_node(7, StepId(1, b""), gradient_indices, inputs)
@@ -39,7 +39,7 @@ def test_a_sum_that_repeats_a_shard_is_refused():
 def create_node(budget):
     """Return a reducer whose node 7 has one bound input, and that input's link."""
     chunks = [SimpleNamespace(index=index, size=CHUNK_SIZE) for index in range(32)]
-    reducer, link = Reducer(Mock(), chunks, budget, Mock(), Mock()), Mock()
+    reducer, link = Reducer(Mock(), chunks, budget, Mock()), Mock()
     gradient_indices = ChunkSet.from_indices(range(len(chunks)))
     reducer.set_node(
         7, StepId(1, b""), gradient_indices, [InputSpec(1, ShardSet(1), gradient_indices)]
@@ -80,7 +80,7 @@ def test_a_chunk_is_requested_from_an_input_that_gains_a_shard_which_the_chunk_l
     """Input 3 is an open total, which first takes the task of input 1 and then that of input 2."""
     chunks, listener, link = build_layout(2, is_tied=False).gradient_chunks, Mock(), Mock()
     runtime = Mock(get_time=lambda: 0.0)
-    reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener, Mock())
+    reducer = Reducer(runtime, chunks, SumBudget(1 << 20, lambda: None), listener)
     step_id, gradient_indices = StepId(1, b""), ChunkSet.from_indices([0, 1])
     first, second = (InputSpec(i, ShardSet.from_indices([i]), gradient_indices) for i in (1, 2))
     reducer.set_node(7, step_id, gradient_indices, [first, second])

@@ -9,13 +9,13 @@ import contextlib
 import fcntl
 import os
 import secrets
-import struct
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import NamedTuple
 
 from burstmesh.launch.cgroups import list_memory_limits
+from burstmesh.transfer.shared_memory import F_OFD_GETLK, F_OFD_SETLK, lock_range
 
 _TIME_NAMESPACE_PATH = Path("/proc/self/ns/time")
 MACHINE_PATH = (
@@ -27,8 +27,6 @@ LOCK_TIMEOUT_S = 0.5
 _LOCK_RETRY_DELAY_S = 0.005
 _MAX_CLAIM_BYTES = 1 << 42
 _LOCK_SPACE_BYTES = 1 << 62
-_F_OFD_GETLK, _F_OFD_SETLK = 36, 37  # From Linux's fcntl.h. Some Python builds lack them.
-_FLOCK = struct.Struct("hhqqi4x")
 
 
 class _Limit(NamedTuple):
@@ -93,8 +91,8 @@ class MemoryClaim:
         for descriptor in self._descriptors:
             with contextlib.suppress(OSError):  # A sandbox may lack these locks.
                 if byte_count:
-                    _call_lock(descriptor, _F_OFD_SETLK, fcntl.F_RDLCK, self._offset, byte_count)
-                _call_lock(descriptor, _F_OFD_SETLK, fcntl.F_UNLCK, self._offset + byte_count, 0)
+                    lock_range(descriptor, F_OFD_SETLK, fcntl.F_RDLCK, self._offset, byte_count)
+                lock_range(descriptor, F_OFD_SETLK, fcntl.F_UNLCK, self._offset + byte_count, 0)
 
     def close(self) -> None:
         while self._descriptors:
@@ -117,17 +115,9 @@ def _sum_claims(descriptor: int | None) -> int:
         while descriptor is not None and ranges:
             start, stop = ranges.pop()
             if start < stop:
-                lock = _call_lock(descriptor, _F_OFD_GETLK, fcntl.F_WRLCK, start, stop - start)
+                lock = lock_range(descriptor, F_OFD_GETLK, fcntl.F_WRLCK, start, stop - start)
                 lock_type, _, offset, length, _ = lock
                 if lock_type != fcntl.F_UNLCK and length:
                     total_bytes += length
                     ranges += [(start, offset), (offset + length, stop)]
     return total_bytes
-
-
-def _call_lock(
-    descriptor: int, command: int, lock_type: int, offset: int, length: int
-) -> tuple[int, ...]:
-    """A `length` of 0 extends to the end of the file's offsets."""
-    request = _FLOCK.pack(lock_type, os.SEEK_SET, offset, length, 0)
-    return _FLOCK.unpack(fcntl.fcntl(descriptor, command, request))

@@ -23,11 +23,13 @@ from burstmesh.net.credential import format_token
 from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
+from burstmesh.transfer.shared_memory import LinuxSharedFile
 from burstmesh.worker.roles import (
     AGGREGATOR_ROLE,
     MAPPING_ROLE,
     REDUCER_ROLE,
     ROLE_VARIABLE,
+    TOTALS_VARIABLE,
     parse_cached_stripe,
 )
 from burstmesh.worker.status_lines import (
@@ -101,6 +103,10 @@ class Pilot:
         self._planned_roles: tuple[str, ...] = ()
         self._roles: dict[str, str] = {}
         """By the id of each running process."""
+        self._total_locations: dict[str, str] = {}
+        """By the id of each aggregator that is being launched."""
+        self._plan_count = 0
+        """How often the aggregators' memory plans may have changed."""
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link."""
         self._peer_answer = asyncio.Event()
@@ -151,6 +157,8 @@ class Pilot:
         role = self._roles.get(worker_id, "")
         if role := _ROLES_BESIDE_CACHES.get(role, role) if self._has_caches() else role:
             environment[ROLE_VARIABLE] = role
+        if location := self._total_locations.pop(worker_id, None):
+            environment[TOTALS_VARIABLE] = location
         return environment
 
     def _has_caches(self) -> bool:
@@ -199,8 +207,13 @@ class Pilot:
             health.handle_status(status, self._runtime.get_time())
 
     async def _run_slot(self, role: str) -> WorkerExit:
-        """Keep one process running. `role` is empty for a worker."""
+        """Keep one process running. `role` is empty for a worker.
+
+        An aggregator's slot holds its segment of totals, which so outlasts a kill. After a failure
+        or a change of the plan, the next process gets a new one.
+        """
         backoff_s, health = MIN_BACKOFF_S, SlotHealth()
+        segments: dict[int, LinuxSharedFile] = {}
         # An aggregator is of no use to a host whose workers all fail.
         is_required = not (role and self._settings.worker_count)
         if is_required:
@@ -212,6 +225,10 @@ class Pilot:
                     await self._has_host_plan.wait()
             worker_id = f"{role or 'pilot'}-{next(self._new_ids)}"
             self._roles[worker_id], started_at = role, self._runtime.get_time()
+            if role == AGGREGATOR_ROLE and self._settings.worker_count:
+                if self._plan_count not in segments:
+                    segments = {self._plan_count: LinuxSharedFile.create_empty("totals-")}
+                self._total_locations[worker_id] = segments[self._plan_count].location
             reconnection = self._reconnection
             reason = await self._supervise_worker(worker_id, health)
             now = self._runtime.get_time()
@@ -223,6 +240,7 @@ class Pilot:
                     raise InputError(REVOKED_REASON)
                 return WorkerExit("error", reason.detail or "no worker has completed an attempt")
             if reason.kind not in ("exited", "killed"):
+                segments.clear()
                 self._warn_once("worker", f"a worker failed: {reason.detail}", worker_id)
             if reason.kind == "killed" or now - started_at > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
@@ -241,6 +259,7 @@ class Pilot:
                 had_caches, previous_roles = self._has_caches(), self._planned_roles
                 await self._adopt_plan(plan)
                 self._has_host_plan.set()
+                self._plan_count += plan != previous_plan or had_caches != self._has_caches()
                 counts = Counter(self._planned_roles)
                 counts[AGGREGATOR_ROLE] -= settings.has_aggregator
                 # The processes of a second version stay, since an open step may use them, unless

@@ -37,8 +37,9 @@ from burstmesh.launch.supervisor_protocol import (
 from burstmesh.net.sockets import raise_descriptor_limit
 from burstmesh.parent_death import EXEC_FAILED_STATUS, kill_process_group_at_exit
 from burstmesh.transfer.cpu_set import CPU_SET_VARIABLE, WORKER_CPUS_VARIABLE
+from burstmesh.transfer.shared_memory import measure_allocated_bytes
 from burstmesh.worker.address_limit import LACKS_CGROUP_VARIABLE, RLIMIT_VARIABLE
-from burstmesh.worker.roles import ROLE_VARIABLE, computes_shards
+from burstmesh.worker.roles import ROLE_VARIABLE, TOTALS_VARIABLE, computes_shards
 from burstmesh.worker.status_lines import parse_status_line
 
 TERMINATION_GRACE_S = 10.0
@@ -173,6 +174,8 @@ class Supervisor:
     def _create_caps(self, request: LaunchRequest) -> Caps:
         cap_bytes = self.config.memory_cap_bytes
         if parent := self._get_parent_cgroup(request):
+            # A dead aggregator's group keeps the charge for the segment that this one takes over.
+            cap_bytes -= measure_allocated_bytes(request.environment.get(TOTALS_VARIABLE, ""))
             return CgroupCaps(parent.create_child(f"worker-{request.worker_id}"), cap_bytes)
         is_local = self.config.kind == "local"
         return RlimitCaps(self.config.enforcement, cap_bytes) if is_local else Caps()

@@ -41,7 +41,7 @@ from burstmesh.pool.reduction.totals import MAX_TASKS_PER_CORE
 from burstmesh.training.orthogonalization import count_orthogonalization_flops
 from burstmesh.training.sizes import DELTA_SHARE, estimate_gradient_bytes, estimate_sum_bytes
 from burstmesh.transfer.budget import MemoryPlan
-from burstmesh.transfer.reducer import MAX_OPEN_SHARE
+from burstmesh.transfer.host_total import FIRST_SUM_SHARE
 from burstmesh.worker.cache_plans import plan_reducer
 
 UPDATE_S_PER_VALUE = 3e-9
@@ -323,8 +323,8 @@ def _count_groups(
     total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
     total_shards = time.host_shard_count * total_rounds / time.round_count
     convert_plan = plan_reducer if setup.cache_count else MemoryPlan.convert_for_aggregator
-    capacity_bytes = convert_plan(memory_plan).get_sum_capacity(has_all_weights=True)
-    fits = estimate_sum_bytes(run, layout, total_shards) <= MAX_OPEN_SHARE * capacity_bytes
+    capacity_bytes = convert_plan(memory_plan).add_totals(layout.size).total_bytes
+    fits = estimate_sum_bytes(run, layout, total_shards) <= FIRST_SUM_SHARE * capacity_bytes
     worker_plan = setup.adapt_plan(run, layout, memory_plan)
     has_totals = setup.aggregator_count and fits and worker_plan.max_shards_without_recomputation
     return math.ceil(time.round_count / total_rounds) if has_totals else time.round_count

@@ -15,7 +15,7 @@ from burstmesh.runtime import Link, Runtime
 from burstmesh.training.partial import StepId
 from burstmesh.training.record import hash_bytes
 from burstmesh.transfer.budget import MemoryPlan
-from burstmesh.transfer.messages import CpuSet, Host, Registration, Report
+from burstmesh.transfer.messages import CpuSet, Host, Registration, Report, TotalSegmentSpec
 
 ID_PREFIX = "launched-"
 AUDIT_WORKER_PREFIX = f"{ID_PREFIX}audit-"
@@ -68,6 +68,20 @@ class Worker:
         return self.cpu_set.core_count == 1 and not self.registration.is_aggregator
 
 
+@dataclass(eq=False)
+class TotalSegment:
+    """A segment of totals, which outlasts its aggregator. `pool.reduction.totals` assigns it."""
+
+    spec: TotalSegmentSpec
+    owner: Worker
+    """The latest aggregator, which may have died."""
+    claim_numbers: list[int]
+    epoch: int = 0
+    is_usable: bool = True
+    users: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """The generation and the id of the total in each occupied table."""
+
+
 class PoolContext:
     """Only `Pool` assigns the attributes, except that `PlanFallback` replaces `plan`."""
 
@@ -100,6 +114,8 @@ class PoolContext:
         self.timer_interval_s = math.inf
         """The pool reads its clock at least this often while the peer runs."""
         self.counters: Counter[str] = Counter()
+        self.total_segments: dict[str, TotalSegment] = {}
+        """By location. The open steps share them."""
         self._ids = itertools.count(1)
         self._time = self._read_at = runtime.get_time()
 

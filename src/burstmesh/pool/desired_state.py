@@ -10,7 +10,7 @@ from burstmesh.pool.context import PoolContext, StepContext, Worker
 from burstmesh.pool.probes import Probes
 from burstmesh.pool.scheduling.checkpoints import build_checkpoint_spec
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.pool.sources import Attempt, Node, Role, Task
+from burstmesh.pool.sources import Attempt, Node, Role, Task, Total
 from burstmesh.pool.topology import Topology
 from burstmesh.pool.weights.relays import RelayTrees
 from burstmesh.training.partial import StepId
@@ -25,7 +25,6 @@ from burstmesh.transfer.messages import (
     WeightSpec,
 )
 
-_RELEASE_BATCH_COUNT = 4
 _INITIAL_STATE = DesiredState(0, 0, StepId(0, b""), 0.0, WeightSpec(), (), ())
 
 
@@ -88,14 +87,16 @@ class RoleBuilder:
         self._topology = topology
         self._relays = relays
         self._estimator = estimator
-        self._announced: dict[Attempt, int] = {}
-        """The missing chunks in each attempt's latest specification."""
 
     def build_roles(
         self, members: Iterable[Worker], sources: Iterable[Task | Node], loads_weights: bool
     ) -> dict[Worker, StepRoles]:
         roles = {w: StepRoles(self._step.generation, self._step.step_id) for w in members}
         for source in sources:
+            if isinstance(source, Total) and source.role and source.role.worker in roles:
+                roles[source.role.worker].nodes += self._build_inlets(source)
+                if source.is_open:
+                    continue
             if not (source.role and (own := roles.get(source.role.worker))):
                 continue
             if isinstance(source, Task):
@@ -116,28 +117,36 @@ class RoleBuilder:
             )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
             checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
-        source = self._build_source(task, attempt, self._get_announced_chunks(attempt))
+        if total := task.total:
+            source = self._build_addend(attempt, total)
+        else:
+            source = self._build_source(task, attempt, task.missing & attempt.chunks)
         return AttemptSpec(
-            source,
-            task.shards,
-            task.is_audit,
-            checkpoint,
-            inputs,
-            attempt.thread_count,
-            attempt.releases_sums,
+            source, task.shards, task.is_audit, checkpoint, inputs, attempt.thread_count
         )
 
-    def _get_announced_chunks(self, attempt: Attempt) -> int:
-        """An attempt that has memory releases its sums in a few batches, which saves messages."""
-        missing = attempt.task.missing & attempt.chunks
-        announced = self._announced.get(attempt, missing)
-        is_due = _RELEASE_BATCH_COUNT * (announced ^ missing).bit_count() > len(
-            self._context.chunks
-        )
-        if is_due or attempt.was_blocked or not attempt.task.is_summed_by_aggregator:
-            announced = missing
-        self._announced[attempt] = announced
-        return announced
+    def _build_addend(self, attempt: Attempt, total: Total) -> SourceSpec:
+        """On the total's host, the chunks that it has added stay listed, which saves messages."""
+        task, chunks, routes = attempt.task, ChunkSet(attempt.chunks), list[Route]()
+        missing = task.needed
+        if attempt.worker.memory_domain == total.domain:
+            missing |= task.received.get(total.input_id, 0)
+            routes.append(Route(total.input_id, None, chunks, total.spec))
+        elif inlet := attempt.inlet:
+            address = self._topology.find_address(attempt.worker, inlet.worker)
+            routes += [Route(inlet.role_id, address, chunks)] if address else []
+        missing &= attempt.chunks
+        return SourceSpec(attempt.role_id, task.input_id, ChunkSet(missing), tuple(routes))
+
+    def _build_inlets(self, total: Total) -> tuple[NodeSpec, ...]:
+        specs = []
+        for task in total.list_tasks():
+            if task.role and (inlet := task.role.inlet):
+                chunks = ChunkSet(task.needed & inlet.chunks)
+                route = Route(total.input_id, None, ChunkSet(inlet.chunks), total.spec)
+                source = SourceSpec(inlet.role_id, task.input_id, chunks, (route,))
+                specs.append(NodeSpec(source, (InputSpec(task.input_id, task.shards, chunks),)))
+        return tuple(specs)
 
     def _build_node(self, node: Node, role: Role) -> NodeSpec:
         inputs = (
@@ -145,8 +154,7 @@ class RoleBuilder:
             for child in node.children
         )
         source = self._build_source(node, role, node.missing & role.chunks)
-        is_only_copy = node.is_host_sum or bool(node.released_shard_count)
-        return NodeSpec(source, tuple(inputs), node.is_open, is_only_copy)
+        return NodeSpec(source, tuple(inputs), node.spec if isinstance(node, Total) else None)
 
     def _build_source(self, source: Task | Node, role: Role, missing: int) -> SourceSpec:
         routes = []

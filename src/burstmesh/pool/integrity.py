@@ -41,6 +41,9 @@ class IntegrityMonitor:
             case messages.SumMismatch():
                 self._groups.replace_role(message.node_id)
                 self._discard_senders(worker, message)
+            case messages.TotalFailure():
+                if self._groups.handle_total_failure(message) and message.cause == "checksum":
+                    self.handle_own_copy(worker, "sum")
             case messages.BoundaryMismatch(is_loaded=False):
                 self.handle_saved_boundary(worker, message.role_id)
             case messages.BoundaryMismatch():

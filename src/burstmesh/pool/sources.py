@@ -15,7 +15,7 @@ from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.training.partial import CheckedPartial
 from burstmesh.training.shards import ShardSet
 from burstmesh.transfer.digests import hash_attempt_input
-from burstmesh.transfer.messages import AttemptInput, AttemptReport, SourceReport
+from burstmesh.transfer.messages import AttemptInput, AttemptReport, SourceReport, TotalSpec
 
 
 @dataclass(eq=False)
@@ -54,7 +54,8 @@ class Attempt(Role):
     """`worker`, and those of the earlier attempts whose boundary values it may have loaded."""
     report: AttemptReport | None = None
     thread_count: int = 1
-    was_blocked: bool = False
+    inlet: Role | None = None
+    """The node that adds its sums to its total on another host. `TotalPolicy` assigns it."""
     cost_s: float = 0.0
     """The time that one thread with a typical CPU share would have needed so far."""
     busy_s: float = 0.0
@@ -62,11 +63,6 @@ class Attempt(Role):
     reported_at: float | None = None
     weight_wait_s: float = 0.0
     """The total time for which the attempt has waited for weights that it had requested."""
-
-    @property
-    def releases_sums(self) -> bool:
-        """An open total sends nothing, so the peer's acknowledgements would free no memory."""
-        return self.was_blocked and self.task.is_summed_by_aggregator
 
     @property
     def step(self) -> int:
@@ -98,7 +94,7 @@ class Source:
     """The sums go to the peer. A source with neither this nor parents has no route yet."""
     parents: list["Node"] = field(default_factory=list)
     received: dict[int, int] = field(default_factory=dict)
-    """What each role of a parent has confirmed."""
+    """What each role of a parent has confirmed, or by its input id what a total has."""
 
     def acknowledge_chunk(self, gradient_index: int) -> None:
         self.missing &= ~(1 << gradient_index)
@@ -113,25 +109,53 @@ class Node(Source):
     """The node sums the tasks of one host, and belongs on that host."""
     children: list["Task | Node"] = field(default_factory=list)
     role: Role | None = None
-    is_open: bool = False
-    """The node is a running total that takes further tasks (`pool.reduction.totals`)."""
-    released_shard_count: int = 0
-    """The shards whose workers have dropped their sums. With any, the node is a total."""
-    detached_shards: ShardSet = field(default_factory=ShardSet)
-    """Those of former children. The node's sums may contain them, so they get no other route."""
-    accepts_remote_inputs: bool = True
-    has_node_inputs: bool = False
 
-    @property
-    def is_host_sum(self) -> bool:
-        """Whether an aggregator adds tasks here. It keeps each chunk until the peer has it."""
-        is_on_aggregator = (
-            self.is_local and self.role and self.role.worker.registration.is_aggregator
-        )
-        return bool(is_on_aggregator) and not self.has_node_inputs
+    def list_roles(self) -> list[Role]:
+        return [self.role] if self.role else []
 
     def list_tasks(self) -> list["Task"]:
         return [child for child in self.children if isinstance(child, Task)]
+
+
+@dataclass(eq=False, kw_only=True)
+class Total(Node):
+    """A host's sum in its shared memory (`pool.reduction.totals`). Its role is only its sender."""
+
+    domain: str
+    spec: TotalSpec
+    served_at: float
+    computing_at: float
+    """When it last had a responsive sender, and when its assignment's totals had an attempt."""
+    is_open: bool = True
+    """It takes further tasks, and sends nothing."""
+    is_lost: bool = False
+    accepts_remote_inputs: bool = True
+
+    @classmethod
+    def create_empty(
+        cls, assignment: "Assignment", domain: str, spec: TotalSpec, now: float
+    ) -> "Total":
+        return cls(
+            input_id=spec.total_id,
+            missing=assignment.incomplete,
+            needed=assignment.incomplete,
+            assignment=assignment,
+            shards=ShardSet(),
+            stripe=-1,
+            is_local=True,
+            domain=domain,
+            spec=spec,
+            served_at=now,
+            computing_at=now,
+        )
+
+    @property
+    def finished_shard_count(self) -> int:
+        return sum(len(task.indices) for task in self.list_tasks() if not task.needed)
+
+    def list_roles(self) -> list[Role]:
+        attempts = (task.role for task in self.list_tasks() if task.role)
+        return [role for role in (self.role, *(attempt.inlet for attempt in attempts)) if role]
 
 
 @dataclass(eq=False, kw_only=True)
@@ -165,8 +189,8 @@ class Task(Source):
         return ShardSet.from_range(self.indices.start, self.indices.stop)
 
     @property
-    def is_summed_by_aggregator(self) -> bool:
-        return any(parent.is_host_sum for parent in self.parents)
+    def total(self) -> Total | None:
+        return self.parents[0] if self.parents and isinstance(self.parents[0], Total) else None
 
     @property
     def death_count(self) -> int:

@@ -60,9 +60,7 @@ class PoolStep:
         self.is_blocked = self.has_queued_tasks = False
         self.scheduler = scheduler = Scheduler(self.context, pool.manager, pool.estimator)
         self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
-        self.groups = ReductionGroups(
-            context, topology, pool.estimator, scheduler, pool.manager.replace_worker
-        )
+        self.groups = ReductionGroups(context, topology, pool.estimator, scheduler)
         self._runner = runner = RepetitionRunner(pool, scheduler)
         self.auditor = Auditor(pool, scheduler, runner, self._handle_divergence)
         self.requests = RepetitionRequests(
@@ -146,8 +144,6 @@ class PoolStep:
         match message:
             case messages.Sum():
                 self.collector.reducer.handle_sum(link, message, payload)
-            case messages.StagedSums():
-                self.collector.reducer.handle_batch(link, message)
             case messages.Offer():
                 self.collector.reducer.handle_offer(link, message)
             case messages.AuditResult():
@@ -182,7 +178,7 @@ class PoolStep:
         return self.list_servers().union(
             task.role.worker
             for task in self.scheduler.iterate_tasks()
-            if task.role and (task.needed or not task.is_summed_by_aggregator)
+            if task.role and (task.needed or not task.total)
         )
 
     def remove_ended_work(self) -> None:

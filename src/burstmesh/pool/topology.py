@@ -42,7 +42,8 @@ class Topology:
         self.reachability = reachability
         self._context = context
         self._estimator = estimator
-        self._worker_counts: Counter[str] = Counter()
+        self._domains: dict[str, list[Worker]] = {}
+        self._members: set[Worker] = set()
         self._bypassing: Collection[Worker] = ()
         self.dedicated_aggregators: list[Worker] = []
         self._workers: Collection[Worker] = ()
@@ -58,8 +59,10 @@ class Topology:
         bypassing: Collection[Worker],
     ) -> None:
         """`bypassing` are the workers that must not depend on other workers."""
-        self._worker_counts, self._bypassing = Counter(w.memory_domain for w in workers), bypassing
-        self._workers = workers
+        self._workers, self._members, self._bypassing = workers, set(step_members), bypassing
+        self._domains = {}
+        for worker in workers:
+            self._domains.setdefault(worker.memory_domain, []).append(worker)
         self._untrusted_workers = {worker for worker in workers if not self._is_trusted(worker)}
         others = [worker for worker in step_members if not worker.registration.cached_stripe]
         self.dedicated_aggregators = [w for w in others if w.registration.is_aggregator]
@@ -71,7 +74,7 @@ class Topology:
         self._update_caches(step_members)
         candidates: defaultdict[str, list[Worker]] = defaultdict(list)
         for worker in self._fit_workers if self._context.plan.keeps_weights else self.servers:
-            if self._worker_counts[worker.memory_domain] > 1 and worker.registration.local_address:
+            if len(self._domains[worker.memory_domain]) > 1 and worker.registration.local_address:
                 candidates[worker.memory_domain].append(worker)
         previous_owners, previous_aggregators = self.owners, self.aggregators
         self.owners, self.aggregators = {}, {}
@@ -106,7 +109,7 @@ class Topology:
         )
 
     def update_tasks(self, tasks: Iterable[Task]) -> None:
-        domains = self._worker_counts
+        domains = self._domains
         self._has_short_lived_hosts = self._context.plan.keeps_weights and any(
             len({w.memory_domain for w in task.lost_workers if not w.has_weights} - domains.keys())
             >= _MAX_HOST_LOSSES
@@ -173,6 +176,13 @@ class Topology:
     def find_bases(self, generation: int) -> HostBases:
         return HostBases(self._context, generation, self._workers, self._estimator.can_serve)
 
+    def list_workers(self, domain: str) -> list[Worker]:
+        """Return the ready workers of a memory domain, in any step."""
+        return self._domains.get(domain, [])
+
+    def is_member(self, worker: Worker) -> bool:
+        return worker in self._members
+
     def is_beside_peer(self, worker: Worker) -> bool:
         return worker.memory_domain == self._peer_domain
 
@@ -207,10 +217,8 @@ class Topology:
     def is_small(self, worker: Worker) -> bool:
         """Return whether the peer can afford traffic of each worker like `worker`."""
         is_local = self.is_beside_peer(worker)
-        count = (
-            self._worker_counts[worker.memory_domain] if is_local else self._worker_counts.total()
-        )
-        return count <= MAX_DIRECT_WORKERS
+        workers = self.list_workers(worker.memory_domain) if is_local else self._workers
+        return len(workers) <= MAX_DIRECT_WORKERS
 
     def is_listening(self, worker: Worker) -> bool:
         """Return whether `worker` can have a role for other hosts."""

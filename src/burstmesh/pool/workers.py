@@ -245,11 +245,12 @@ class WorkerManager:
         plan, layout, precision = context.plan, context.layout, context.run.precision
         if stripe := registration.cached_stripe:
             return plan_cache(plan, [get_weight_bytes(c, precision) for c in layout.chunks], stripe)
-        if registration.maps_caches and registration.is_aggregator:
-            return plan_reducer(plan)
+        if registration.is_aggregator:
+            plan = plan_reducer(plan) if registration.maps_caches else plan.convert_for_aggregator()
+            return plan.add_totals(layout.size) if registration.total_location else plan
         if registration.maps_caches:
             return plan_mapping_worker(plan, get_largest_stage_bytes(layout, precision))
-        return plan.convert_for_aggregator() if registration.is_aggregator else plan
+        return plan
 
     def _find_rejection_reason(self, registration: Registration) -> str | None:
         worker_id, cap_bytes = registration.worker_id, registration.memory_cap_bytes

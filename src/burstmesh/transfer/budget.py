@@ -7,7 +7,11 @@ from enum import Enum
 
 import msgspec
 
-MAX_STAGING_BYTES = 6 << 20
+TOTAL_TABLE_COUNT = 2
+"""The totals that one segment holds at once: one may open while another is being sent."""
+TOTAL_BYTES_PER_VALUE = 3.5
+"""The budget for a host's total of a clipped gradient, with its addends and the stripes."""
+_MIN_AGGREGATOR_NODES = 4
 
 
 class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,6 +49,8 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The open stage's packed sums while further shards are added."""
     overhead_bytes: int
     """The idle process, sockets, temporaries of the engine and the codec, and allocator slack."""
+    total_bytes: int = 0
+    """The segment of the host's totals (`transfer.host_total`)."""
     smaller_plan: "MemoryPlan | None" = None
     """The plan for after a memory kill, since a custom model's measurement can miss a branch."""
 
@@ -60,16 +66,15 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         return self.checkpoint_bytes - self.attempt_checkpoint_bytes
 
     @property
-    def staging_bytes(self) -> int:
-        """The part of `sum_bytes` through which attempts pass sums within their host."""
-        has_spare_bytes = self.max_shards and self.sum_bytes > self.reserved_bytes
-        return min(MAX_STAGING_BYTES, self.sum_bytes // 12) if has_spare_bytes else 0
+    def node_bytes(self) -> int:
+        """Each node's part of `reserved_bytes`: two chunks at their largest possible size."""
+        return 2 * self.reserved_bytes // (2 * self.max_nodes + 1)
 
     def get_sum_capacity(self, has_all_weights: bool) -> int:
-        """An aggregator that has nothing to fetch uses that budget for its running total."""
+        """An aggregator that has nothing to fetch uses that budget for sums."""
         idle_bytes = min(self.fetch_bytes, self.weight_bytes // 5)
         is_lent = has_all_weights and self.keeps_weights and not self.max_shards
-        return self.sum_bytes - self.staging_bytes + is_lent * idle_bytes
+        return self.sum_bytes + is_lent * idle_bytes
 
     def get_budgets(self) -> dict[str, int]:
         fields = msgspec.structs.asdict(self)
@@ -85,7 +90,7 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         # A relay's requests must cover a round trip through the busy event loop of its peer.
         fetch_bytes = min(7 * self.fetch_bytes, free_bytes // 4)
         free_bytes -= fetch_bytes
-        node_bytes = 2 * self.reserved_bytes // (2 * self.max_nodes + 1)
+        node_bytes = self.node_bytes
         added_nodes = min(3 * self.max_nodes, free_bytes // 4 // node_bytes)
         return msgspec.structs.replace(
             self,
@@ -98,6 +103,27 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
             fetch_bytes=self.fetch_bytes + fetch_bytes,
             arena_bytes=0,
             accumulation_bytes=0,
+        )
+
+    def add_totals(self, value_count: int) -> "MemoryPlan":
+        """Return the plan of an aggregator with a segment of totals, if it has the memory.
+
+        Each table has a node's reserve, from the spare nodes or else from the boundaries' budget.
+        A fifth of the sums' budget remains for the nodes.
+        """
+        spare_count = min(TOTAL_TABLE_COUNT, max(0, self.max_nodes - _MIN_AGGREGATOR_NODES))
+        lacking_bytes = (TOTAL_TABLE_COUNT - spare_count) * self.node_bytes
+        if lacking_bytes > self.checkpoint_bytes:
+            return self
+        max_bytes = min(self.sum_bytes, 4 * self.get_sum_capacity(True) // 5)
+        shared_bytes = min(max_bytes, int(TOTAL_BYTES_PER_VALUE * value_count))
+        return msgspec.structs.replace(
+            self,
+            max_nodes=self.max_nodes - spare_count,
+            reserved_bytes=self.reserved_bytes - spare_count * self.node_bytes,
+            checkpoint_bytes=self.checkpoint_bytes - lacking_bytes,
+            sum_bytes=self.sum_bytes - shared_bytes,
+            total_bytes=shared_bytes + TOTAL_TABLE_COUNT * self.node_bytes,
         )
 
 

@@ -19,7 +19,7 @@ from burstmesh.model.function_sample import FunctionSample
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
-from burstmesh.transfer.budget import MemoryPlan
+from burstmesh.transfer.budget import TOTAL_TABLE_COUNT, MemoryPlan
 
 Quantity: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 Name: TypeAlias = Annotated[str, msgspec.Meta(max_length=256)]
@@ -91,6 +91,8 @@ class Registration(Message, frozen=True):
     """The process is a weight cache (`worker.cache_plans`). `is_aggregator` is set too."""
     maps_caches: bool = False
     """The worker's pilot runs weight caches."""
+    total_location: Name = ""
+    """The segment of totals that an aggregator's pilot holds for it."""
 
 
 class CanarySpec(Record, frozen=True):
@@ -137,12 +139,37 @@ class Rejection(Message, frozen=True):
     reason: str
 
 
+class TotalSegmentSpec(Record, frozen=True):
+    location: Name
+    shared_bytes: int
+    slot_bytes: int
+    """Each table has a reserve of two slots, for its earliest chunk at its largest size."""
+
+    @classmethod
+    def from_plan(cls, location: str, plan: MemoryPlan) -> "TotalSegmentSpec":
+        shared_bytes = plan.total_bytes - TOTAL_TABLE_COUNT * plan.node_bytes
+        return cls(location, shared_bytes, plan.node_bytes // 2)
+
+
+class TotalSpec(Record, frozen=True):
+    """See `transfer.host_total`."""
+
+    total_id: int
+    segment: TotalSegmentSpec
+    table_index: Index
+    claim_numbers: tuple[int, ...]
+    """Of each table. That of an unused one frees what an ended total has left there."""
+    weight_location: str = ""
+    """The segment of weights that the sender verifies on the attempts' behalf, once it is known."""
+
+
 class Route(Record, frozen=True):
-    """The reduction node that receives `chunks`."""
+    """The reduction node that receives `chunks`, or the total to which the source adds them."""
 
     node_id: int
     address: str | None
     chunks: ChunkSet
+    total: TotalSpec | None = None
 
 
 class SourceSpec(Record, frozen=True):
@@ -185,8 +212,6 @@ class AttemptSpec(Record, frozen=True):
     """Present until the worker has reported the attempt."""
     thread_count: Annotated[int, msgspec.Meta(ge=0)] = 1
     """With 0, the attempt waits."""
-    releases_sums: bool = False
-    """It drops each sum that its node has received, without waiting for the peer."""
 
 
 class InputSpec(Record, frozen=True):
@@ -199,10 +224,8 @@ class InputSpec(Record, frozen=True):
 class NodeSpec(Record, frozen=True):
     source: SourceSpec
     inputs: tuple[InputSpec, ...]
-    is_open: bool = False
-    """Further inputs may follow, so no chunk is complete."""
-    is_only_copy: bool = False
-    """Some inputs cannot be sent again, so the node retains its totals until the peer has them."""
+    total: TotalSpec | None = None
+    """The inputs add their sums there, and the node sends each chunk once it has them all."""
 
 
 class WeightSpec(Record, frozen=True):
@@ -298,7 +321,11 @@ class Report(Message, frozen=True, kw_only=True):
     is_running_canary: bool = False
     """A new attempt would wait for it."""
     has_full_total: bool = False
-    """The open nodes leave too little memory for their addends."""
+    """The worker has found no memory for a sum in a total that has its segment to itself."""
+    total_epoch: int = 0
+    """Not 0 once the aggregator has allocated its segment of totals."""
+    shared_weight_location: Name = ""
+    """See `WeightStore.get_shared_location`."""
     busy_s: Quantity = 0.0
     """The total time for which the worker has had something to compute."""
     cpu_s: Quantity = 0.0
@@ -345,6 +372,16 @@ class SumMismatch(Message, frozen=True):
     node_id: int
     gradient_index: Index
     role_ids: tuple[int, ...]
+
+
+TotalFailureCause: TypeAlias = Literal["segment", "claim", "checksum", "weights"]
+"""The process cannot open the segment, a later total has the table, a sum is corrupt, or the sender
+does not map the weights that it must verify."""
+
+
+class TotalFailure(Message, frozen=True):
+    total_id: int
+    cause: TotalFailureCause
 
 
 class BoundaryMismatch(Message, frozen=True):
@@ -428,8 +465,6 @@ class Offer(Message, frozen=True):
     input_id: int
     version: tuple[int, int]
     """The source's role id, and the number of its earlier offers."""
-    beacon: Name = ""
-    staging_location: Name = ""
 
 
 class Credit(Message, frozen=True):
@@ -444,7 +479,6 @@ class Credit(Message, frozen=True):
     """The node has no memory for further requests."""
     weight_location: str
     """The segment of weights that the node can verify on the sender's behalf, if any."""
-    can_read_staging: bool = False
 
 
 class SumSize(Message, frozen=True):
@@ -467,19 +501,6 @@ class Sum(Message, frozen=True):
     terms: bytes
     is_unverified: bool = False
     """The receiver must verify its weights before the sum leaves (`transfer.weight_verifier`)."""
-
-
-class StagedSums(Message, frozen=True):
-    """The payloads of `sums` are in the sender's segment at `location` (`transfer.sum_staging`)."""
-
-    batch_id: int
-    location: Name
-    sums: tuple[Sum, ...]
-    sizes: tuple[Index, ...]
-
-
-class StagedSumsRead(Message, frozen=True):
-    batch_id: int
 
 
 class Boundary(Message, frozen=True):
@@ -534,16 +555,21 @@ class CheckpointReply(Message, frozen=True):
 
 
 IntegrityMessage: TypeAlias = (
-    SumMismatch | BoundaryMismatch | CorruptBoundary | WeightMismatch | CorruptWeights
+    SumMismatch
+    | TotalFailure
+    | BoundaryMismatch
+    | CorruptBoundary
+    | WeightMismatch
+    | CorruptWeights
 )
 """What workers tell the peer about values that contradict their checksums."""
 
 POOL_PROTOCOL = WireProtocol(
     "pool",
     Registration | Setup | Rejection | DesiredState | Report | AttemptFailure | AuditResult
-    | SumMismatch | BoundaryMismatch | CorruptBoundary | CorruptWeights
+    | SumMismatch | TotalFailure | BoundaryMismatch | CorruptBoundary | CorruptWeights
     | WeightRequest | Weights | SharedWeights | MissingDeltas | WeightMismatch
-    | Offer | Credit | SumSize | Sum | StagedSums | StagedSumsRead
+    | Offer | Credit | SumSize | Sum
     | EchoRequest | EchoReply | CanaryMismatch
     | Boundary | BoundaryOffer | BoundaryCredit | CheckpointRequest | CheckpointReply,
     max_payload_bytes=1 << 28,

@@ -1,8 +1,10 @@
 """The sending side of reduction: retains sums until the peer has them.
 
-A source is an attempt or a reduction node. It has one stream for each of its routes. When a route
-changes, the new node is offered everything that the source still retains. A sum whose weights are
-unverified is sent as it is only to a node that can verify them.
+A source is an attempt, a reduction node or a host's total. It has one stream for each of its
+routes. When a route changes, the new node is offered everything that the source still retains. A
+sum whose weights are unverified is sent as it is only to a node that can verify them.
+
+`transfer.total_roles` serves the routes into a total, and loads a total's sums.
 """
 
 from collections.abc import Callable, Collection
@@ -20,12 +22,10 @@ from burstmesh.transfer.messages import (
     Route,
     SourceReport,
     SourceSpec,
-    StagedSumsRead,
     StreamReport,
     Sum,
     SumSize,
 )
-from burstmesh.transfer.sum_staging import SumStaging
 from burstmesh.transfer.weight_verifier import WeightVerifier
 
 _MAX_QUEUED_SUMS = 8
@@ -58,7 +58,6 @@ class _Stream:
     credit_sequence: int = 0
     is_limited: bool = False
     weight_location: str = ""
-    can_read_staging: bool = False
     requested: int = 0
     sent: int = 0
     received: int = 0
@@ -79,6 +78,20 @@ class OutboxSource:
     """The sums that wait for the verification of their weights, and not for a link."""
     streams: dict[int, _Stream] = field(default_factory=dict)
     offer_count: int = 0
+    is_total: bool = False
+    unloaded: int = 0
+    """The produced sums that are only in the total's segment."""
+
+    def get_requested(self) -> int:
+        """Return the chunks that a node waits for."""
+        mask = 0
+        for stream in self.streams.values():
+            mask |= stream.requested & ~(stream.sent | stream.received)
+        return mask & self.spec.missing.mask
+
+    def unload_sum(self, gradient_index: int) -> None:
+        self.unloaded |= 1 << gradient_index
+        self.sums.pop(gradient_index).drop_reference()
 
 
 class Outbox:
@@ -86,10 +99,11 @@ class Outbox:
         self,
         runtime: Runtime,
         connections: Connections,
-        staging: SumStaging,
         verifier: WeightVerifier,
+        on_change: Callable[[], None],
     ) -> None:
-        self._staging = staging
+        """`on_change` follows each new sum, verification and credit."""
+        self._on_change = on_change
         self._sending = DeferredCall(runtime, self._send_all_sums)
         self._verifier = verifier
         self.sources: dict[int, OutboxSource] = {}
@@ -98,10 +112,12 @@ class Outbox:
         self._full_links: set[Link] = set()
         """Those for which further sums are due."""
 
-    def update_source(self, spec: SourceSpec, generation: int) -> None:
+    def update_source(self, spec: SourceSpec, generation: int, is_total: bool = False) -> None:
         """Add a source, or release the known source's sums outside `spec.missing`."""
         source = self.sources.setdefault(spec.role_id, OutboxSource(spec, generation))
-        source.spec = spec
+        # A lost total needs chunks again that have left the source.
+        source.released |= spec.missing.mask & ~source.spec.missing.mask
+        source.spec, source.is_total = spec, is_total
         for gradient_index in [
             gradient_index for gradient_index in source.sums if gradient_index not in spec.missing
         ]:
@@ -124,6 +140,7 @@ class Outbox:
             return
         source.sums[gradient_index] = retained
         source.produced |= 1 << gradient_index
+        source.unloaded &= ~(1 << gradient_index)
         self._sending.schedule()  # The sums of one event form a batch.
 
     def release_received(self, role_id: int) -> int:
@@ -140,12 +157,13 @@ class Outbox:
     def open_streams(self) -> None:
         for role_id, source in self.sources.items():
             for node_id, stream in source.streams.items():
-                if not stream.link and (link := self._connections.get_link(stream.route.address)):
+                if stream.link or stream.route.total:
+                    continue
+                if link := self._connections.get_link(stream.route.address):
                     stream.link = link
                     source.offer_count += 1
                     version = (role_id, source.offer_count)
-                    fields = (source.generation, node_id, source.spec.input_id, version)
-                    link.send(Offer(*fields, self._staging.beacon, self._staging.location))
+                    link.send(Offer(source.generation, node_id, source.spec.input_id, version))
 
     def build_reports(self) -> tuple[SourceReport, ...]:
         return tuple(
@@ -165,7 +183,6 @@ class Outbox:
             if credit.sequence > stream.credit_sequence:
                 stream.credit_sequence, stream.is_limited = credit.sequence, credit.is_limited
                 stream.weight_location = credit.weight_location
-                stream.can_read_staging = credit.can_read_staging
             for gradient_index, size_limit in zip(
                 credit.requested, credit.size_limits, strict=False
             ):
@@ -175,13 +192,9 @@ class Outbox:
                 )
             stream.received |= credit.received.mask
             self._send_sums(source, stream)
-
-    def handle_batch_read(self, link: Link, reply: StagedSumsRead) -> None:
-        self._staging.handle_reply(link, reply)
-        self._sending.schedule()
+            self._on_change()
 
     def handle_close(self, link: Link) -> None:
-        self._staging.handle_close(link)
         self._full_links.discard(link)
         for retained in self._queued.pop(link, ()):
             retained.drop_reference()
@@ -190,7 +203,9 @@ class Outbox:
                 if stream.link is link:
                     source.streams[node_id] = _Stream(stream.route, received=stream.received)
 
-    def _verify_weights(self, source: OutboxSource, mask: int) -> None:
+    def verify_weights(self, source: OutboxSource, mask: int) -> None:
+        if not mask:
+            return
         sums = {index: source.sums[index] for index in iterate_bits(mask)}
 
         def send_verified() -> None:
@@ -208,12 +223,13 @@ class Outbox:
         for source in self.sources.values():
             for stream in source.streams.values():
                 self._send_sums(source, stream)
+        self._on_change()
 
     def _send_sums(self, source: OutboxSource, stream: _Stream) -> None:
         link, spec = stream.link, source.spec
         due = stream.requested & source.produced & spec.missing.mask
-        due &= ~(stream.sent | source.released | source.verifying)
-        if not (due and link) or link.close_reason is not None or link is self._staging.reader:
+        due &= ~(stream.sent | source.released | source.verifying | source.unloaded)
+        if not (due and link) or link.close_reason is not None:
             return
         location = stream.weight_location
         can_delegate = location and location == self._verifier.store.get_shared_location()
@@ -221,7 +237,6 @@ class Outbox:
         can_delegate = can_delegate and all(
             route.address is None or route.address.startswith(LOCAL_PREFIX) for route in spec.routes
         )
-        sums: list[tuple[Sum, Buffer]] = []
         unverified = 0
         for gradient_index in iterate_bits(due):
             retained = source.sums[gradient_index]
@@ -232,22 +247,18 @@ class Outbox:
                 stream.oversized |= 1 << gradient_index
             elif retained.is_unverified and not can_delegate:
                 unverified |= 1 << gradient_index
-            elif stream.can_read_staging or len(sums) <= _MAX_QUEUED_SUMS:
-                fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
-                sums.append((Sum(*fields, retained.terms, retained.is_unverified), retained.packed))
-        staged_count = self._staging.send_batch(link, sums) if stream.can_read_staging else 0
-        free_count = max(0, _MAX_QUEUED_SUMS - len(self._queued.get(link, ())))
-        if not staged_count and len(sums) > free_count:
-            self._full_links.add(link)
-        for message, packed in sums[: staged_count or free_count]:
-            stream.sent |= 1 << message.gradient_index
-            if not staged_count:
-                retained = source.sums[message.gradient_index]
+            elif len(self._queued.get(link, ())) < _MAX_QUEUED_SUMS:
+                stream.sent |= 1 << gradient_index
                 retained.reference_count += 1
                 self._queued.setdefault(link, []).append(retained)
-                link.send(message, packed, partial(self._finish_send, link, retained))
-        if unverified:
-            self._verify_weights(source, unverified)
+                fields = (stream.route.node_id, spec.input_id, gradient_index, retained.shards)
+                message = Sum(*fields, retained.terms, retained.is_unverified)
+                link.send(message, retained.packed, partial(self._finish_send, link, retained))
+                if source.is_total:
+                    source.unload_sum(gradient_index)
+            else:
+                self._full_links.add(link)
+        self.verify_weights(source, unverified)
 
     def _finish_send(self, link: Link, retained: RetainedSum) -> None:
         if link in self._queued:

@@ -19,9 +19,6 @@ that each input has a live source. `pool.reduction.groups` regroups the others i
 
 A node that lacks memory releases the totals that its parent has received, and its reserve passes to
 its next chunk. If that parent is lost, the peer replaces the node too.
-
-An open node completes no chunk, so the peer closes it once it lacks memory. It confirms each sum at
-once, which lets a blocked attempt release it.
 """
 
 import math
@@ -40,23 +37,12 @@ from burstmesh.training.partial import MergeError, Partial, StepId, merge_shards
 from burstmesh.training.shards import ChunkSet, ShardSet, get_lowest_bit, iterate_bits
 from burstmesh.transfer.budget import Priority, SumBudget
 from burstmesh.transfer.deferred import JobBatcher
-from burstmesh.transfer.messages import (
-    Credit,
-    InputSpec,
-    Offer,
-    StagedSums,
-    Sum,
-    SumMismatch,
-    SumSize,
-)
-from burstmesh.transfer.shared_memory import SharedMemory
-from burstmesh.transfer.sum_staging import can_read_staging, read_batch
+from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch, SumSize
 from burstmesh.transfer.sums import SummarizedPartial, check_terms, merge_sums
 
 _MAX_WINDOW = 8
 """The most outstanding requests of one input."""
-MAX_STAGED_WINDOW = 16
-"""The same for an input that passes its sums in batches, through shared memory."""
+_MERGE_BATCH_SIZE = 16
 _CONFIRMATION_INTERVAL = 4
 """In sums. A source that lacks memory releases the confirmed ones."""
 _SIZE_MARGIN = 1.25
@@ -66,8 +52,6 @@ _MAX_BACKLOG_BYTES = 256 << 20
 """Addends wait for one merge of all of them, which is cheapest, up to this size."""
 _MAX_EARLY_OFFERS = 4096
 """An offer may precede its node by a round trip. The oldest ones are for nodes that have ended."""
-MAX_OPEN_SHARE = 0.8
-"""The part of the budget that the accumulators of open nodes should not exceed."""
 
 
 class RequestMode(Enum):
@@ -108,7 +92,6 @@ class _Input:
     link: Link | None = None
     version: tuple[int, int] = (0, 0)
     is_limited: bool = False
-    is_staged: bool = False
 
 
 @dataclass(eq=False)
@@ -127,8 +110,6 @@ class _Node:
     inputs: dict[int, _Input] = field(default_factory=dict)
     accumulators: dict[int, _Accumulator] = field(default_factory=dict)
     completed: int = 0
-    is_open: bool = False
-    was_open: bool = False
 
     def __post_init__(self) -> None:
         """A stripe has few of the chunks. Full windows would take the memory of its host's sums."""
@@ -145,14 +126,11 @@ class Reducer:
         chunks: Sequence[GradientChunk],
         budget: SumBudget,
         listener: ReducerListener,
-        memory: SharedMemory,
     ) -> None:
         self.received_bytes = self.accepted_bytes = self.rejected_count = 0
-        self._merges = JobBatcher(runtime, "reduce", MAX_STAGED_WINDOW)
-        self._memory = memory
+        self._merges = JobBatcher(runtime, "reduce", _MERGE_BATCH_SIZE)
         self.request_mode = RequestMode.WINDOWED
         """A change takes effect with the next `set_node`."""
-        self._defers_requests = False
         self._chunks = chunks
         self._max_sizes = [get_max_packed_bytes(chunk.size) for chunk in chunks]
         self._budget = budget
@@ -169,22 +147,8 @@ class Reducer:
     def is_limited(self) -> bool:
         return bool(self._limited)
 
-    def has_full_total(self) -> bool:
-        held_bytes = sum(
-            _count_bytes(accumulator.addends[:1])
-            for node in self._nodes.values()
-            if node.is_open
-            for accumulator in node.accumulators.values()
-        )
-        return held_bytes > MAX_OPEN_SHARE * self._budget.capacity_bytes
-
     def set_node(
-        self,
-        node_id: int,
-        step_id: StepId,
-        missing: ChunkSet,
-        specs: Iterable[InputSpec],
-        is_open: bool = False,
+        self, node_id: int, step_id: StepId, missing: ChunkSet, specs: Iterable[InputSpec]
     ) -> None:
         """Add or update a node.
 
@@ -192,14 +156,13 @@ class Reducer:
         """
         node = self._nodes.setdefault(node_id, _Node(node_id, step_id, missing.mask))
         node.missing &= missing.mask
-        node.is_open, node.was_open = is_open, node.was_open or is_open
         for gradient_index in [p for p in node.accumulators if not node.missing >> p & 1]:
             self._drop_accumulator(node, gradient_index)
         previous, node.inputs = node.inputs, {}
         for spec in specs:
             source = previous.pop(spec.input_id, None) or self._create_input(node, spec)
             if source.shards != spec.shards:
-                # The input is an open node with a new task, and has sent nothing. An accumulator
+                # The input is an open total with a new task, and has sent nothing. An accumulator
                 # that contains all its earlier shards may lack the new ones.
                 grown = self._create_input(node, spec)
                 source.shards = grown.shards
@@ -210,7 +173,7 @@ class Reducer:
         for source in previous.values():
             self._unbind_input(source)
         pending = reduce(or_, (source.pending for source in node.inputs.values()), 0)
-        for gradient_index in [p for p in node.accumulators if not (is_open or pending >> p & 1)]:
+        for gradient_index in [p for p in node.accumulators if not pending >> p & 1]:
             self._advance_chunk(node, gradient_index)
         input_count = sum(
             bool(source.pending)
@@ -260,7 +223,6 @@ class Reducer:
         elif source.version < offer.version:
             self._unbind_input(source)
             source.link, source.version = link, offer.version
-            source.is_staged = can_read_staging(self._memory, offer)
             self._request_from(node, source, is_credit_due=True)
 
     def handle_size(self, link: Link, message: SumSize) -> None:
@@ -274,19 +236,6 @@ class Reducer:
             source.size_limit = max(source.size_limit, int(_SIZE_MARGIN * message.byte_count))
             self._cancel_requests(source, 1 << message.gradient_index)
             self._request_from(node, source)
-
-    def handle_batch(self, link: Link, batch: StagedSums) -> None:
-        """All sums belong to one input, which gets one credit for them."""
-        sums, self._defers_requests = read_batch(self._memory, link, batch), True
-        try:
-            for message, packed in sums:
-                self.handle_sum(link, message, packed)
-        finally:
-            self._defers_requests = False
-        for message, _ in sums[:1]:
-            node = self._nodes.get(message.node_id)
-            if node and (source := node.inputs.get(message.input_id)):
-                self._request_from(node, source, is_credit_due=node.is_open or not source.pending)
 
     def handle_sum(self, link: Link, message: Sum, packed: Buffer) -> None:
         self.received_bytes += len(packed)
@@ -324,10 +273,8 @@ class Reducer:
         self._budget.release(source.acquired_bytes.pop(gradient_index) - len(packed))
         self._listener.handle_addend(message.input_id, gradient_index, message.shards)
         self._advance_chunk(node, gradient_index)
-        if not self._defers_requests:
-            is_due = node.is_open or not source.pending
-            is_due |= source.unconfirmed_count >= _CONFIRMATION_INTERVAL
-            self._request_from(node, source, is_due)
+        is_due = not source.pending or source.unconfirmed_count >= _CONFIRMATION_INTERVAL
+        self._request_from(node, source, is_due)
 
     def handle_close(self, link: Link) -> None:
         self._early_offers = {k: e for k, e in self._early_offers.items() if e[0] is not link}
@@ -389,7 +336,6 @@ class Reducer:
                 ChunkSet(source.received),
                 is_limited,
                 self._listener.get_weight_location(),
-                source.is_staged,
             )
             source.link.send(credit)
 
@@ -397,7 +343,7 @@ class Reducer:
         """Refilling half of the window at a time saves messages, but no earlier sum may wait."""
         # Requests take a third of an input's share, unless those of the largest size would fit.
         slot_bytes = min(self._max_size, 3 * source.size_limit + 1)
-        max_window = MAX_STAGED_WINDOW if source.is_staged else self.request_mode.value
+        max_window = self.request_mode.value
         max_window = max_window and max(2, round(max_window * node.chunk_share))
         window = min(max_window, max(1, self._share_bytes // slot_bytes))
         free_count = window - source.requested.bit_count()
@@ -408,7 +354,7 @@ class Reducer:
         earlier = node.missing & ((1 << gradient_index) - 1)
         if earlier.bit_count() >= _MAX_WINDOW:
             is_next = (earlier & ~node.completed).bit_count() < _MAX_WINDOW
-            return Priority.NEXT if is_next or node.was_open else Priority.NORMAL
+            return Priority.NEXT if is_next else Priority.NORMAL
         if earlier:
             return Priority.URGENT
         held = node.accumulators.get(gradient_index)
@@ -435,12 +381,12 @@ class Reducer:
     def _merge_largest(self) -> None:
         """Start one batch of the merges that free the most memory."""
         keys = sorted(self._unmerged_bytes, key=self._unmerged_bytes.__getitem__, reverse=True)
-        for key in keys[:MAX_STAGED_WINDOW]:
+        for key in keys[:_MERGE_BATCH_SIZE]:
             self._start_merge(*key)
 
     def _is_pending(self, node: _Node, gradient_index: int) -> bool:
         bit = 1 << gradient_index
-        return node.is_open or any(source.pending & bit for source in node.inputs.values())
+        return any(source.pending & bit for source in node.inputs.values())
 
     def _start_merge(self, node: _Node, gradient_index: int) -> None:
         accumulator, size = node.accumulators[gradient_index], self._chunks[gradient_index].size

@@ -1,4 +1,6 @@
-"""Memory that one process writes and others in its memory domain map read-only.
+"""Memory that the processes of one memory domain share.
+
+One process writes a `Segment`, and the others map it read-only. All write a `SharedFile`.
 
 Each process has a beacon: a Unix socket with a random name. Two processes are in one memory domain
 if they have the same user, host name and process namespace, and one can connect to the other's.
@@ -12,6 +14,7 @@ import os
 import resource
 import secrets
 import socket
+import struct
 import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -19,12 +22,15 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal, Protocol, TypeAlias
 
-from burstmesh.memory import allocate_buffer, create_shared_file
+from burstmesh.kernels.selected import kernels
+from burstmesh.memory import create_anonymous_file, create_shared_file
 from burstmesh.runtime import Buffer
 from burstmesh.transfer.messages import Host
 
 HOST_VARIABLE = "BURSTMESH_HOST"
 _MADV_POPULATE_WRITE = 23
+F_OFD_GETLK, F_OFD_SETLK = 36, 37  # From Linux's fcntl.h. Some Python builds lack them.
+_FLOCK = struct.Struct("hhqqi4x")
 
 
 LockKind: TypeAlias = Literal["shared", "exclusive"]
@@ -50,6 +56,32 @@ class Segment:
         return get_segment_name(self.location)
 
 
+class SharedFile(Protocol):
+    """One process's access. Its locks end with the process."""
+
+    def get_size(self) -> int: ...
+
+    def allocate_pages(self, byte_count: int) -> bool:
+        """Charge the missing pages to this process. Return False if the system cannot."""
+
+    def map_words(self, word_count: int) -> None:
+        """Map the start of the file."""
+
+    def copy_words(self) -> bytes:
+        """Return the mapped words. One that changes meanwhile may have any value."""
+
+    def compare_exchange(self, word_index: int, expected: int, desired: int) -> int:
+        """Atomically replace a mapped word if it is `expected`, and return its previous value."""
+
+    def read_bytes(self, offset: int, byte_count: int) -> Buffer: ...
+
+    def write_parts(self, offset: int, parts: Sequence[Buffer]) -> None: ...
+
+    def try_lock_range(self, offset: int, byte_count: int) -> bool: ...
+
+    def unlock_range(self, offset: int, byte_count: int) -> None: ...
+
+
 class SharedMemory(Protocol):
     @property
     def host(self) -> Host: ...
@@ -69,8 +101,8 @@ class SharedMemory(Protocol):
     def open_segment(self, location: str, byte_count: int) -> Segment | None:
         """Return None unless `location` names a segment of that size that this process can map."""
 
-    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
-        """Return copies of consecutive ranges, or None if this process cannot read them."""
+    def open_file(self, location: str) -> SharedFile | None:
+        """Return None unless this process can write and lock the file at `location`."""
 
     def try_lock(self, segment: Segment, kind: LockKind) -> bool:
         """Return False if another process's lock conflicts. A lock ends with its process."""
@@ -85,6 +117,60 @@ class SharedMemory(Protocol):
 
     def clear_segment(self, segment: Segment) -> None:
         """Free the pages of a segment that this process has created. Readers then find zeros."""
+
+
+class LinuxSharedFile:
+    """Implements SharedFile, and owns `descriptor`."""
+
+    def __init__(self, descriptor: int, location: str = "") -> None:
+        self.location = location
+        self._descriptor = descriptor
+        weakref.finalize(self, os.close, descriptor)
+
+    @classmethod
+    def create_empty(cls, prefix: str) -> "LinuxSharedFile":
+        """Others can open it at `location` while the result exists."""
+        name = f"{prefix}burstmesh-{secrets.token_hex(8)}"
+        descriptor = create_anonymous_file(name)
+        return cls(descriptor, f"{os.getpid()} {descriptor} {name}")
+
+    def get_size(self) -> int:
+        return os.fstat(self._descriptor).st_size
+
+    def allocate_pages(self, byte_count: int) -> bool:
+        try:
+            os.posix_fallocate(self._descriptor, 0, byte_count)
+        except OSError:  # RLIMIT_FSIZE applies to anonymous files too.
+            return False
+        return True
+
+    def map_words(self, word_count: int) -> None:
+        self._words = memoryview(mmap.mmap(self._descriptor, 8 * word_count))
+
+    def copy_words(self) -> bytes:
+        return bytes(self._words)
+
+    def compare_exchange(self, word_index: int, expected: int, desired: int) -> int:
+        return kernels.compare_exchange(self._words, word_index, expected, desired)
+
+    def read_bytes(self, offset: int, byte_count: int) -> Buffer:
+        return os.pread(self._descriptor, byte_count, offset)
+
+    def write_parts(self, offset: int, parts: Sequence[Buffer]) -> None:
+        if (written := os.pwritev(self._descriptor, parts, offset)) < sum(map(len, parts)):
+            raise OSError(
+                f"a write to shared memory at offset {offset} ended after {written} bytes"
+            )
+
+    def try_lock_range(self, offset: int, byte_count: int) -> bool:
+        try:
+            lock_range(self._descriptor, F_OFD_SETLK, fcntl.F_WRLCK, offset, byte_count)
+        except BlockingIOError:
+            return False
+        return True
+
+    def unlock_range(self, offset: int, byte_count: int) -> None:
+        lock_range(self._descriptor, F_OFD_SETLK, fcntl.F_UNLCK, offset, byte_count)
 
 
 class LinuxSharedMemory:
@@ -136,16 +222,13 @@ class LinuxSharedMemory:
         own_location = f"{os.getpid()} {descriptor} {get_segment_name(location)}"
         return Segment(own_location, memoryview(memory))
 
-    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
-        """A mapping of every sender's segment would count against the reader's cap."""
-        buffers = [allocate_buffer(size).data for size in sizes]
+    def open_file(self, location: str) -> SharedFile | None:
         try:
-            with _open_location(location) as descriptor:
-                os.lseek(descriptor, start, os.SEEK_SET)
-                byte_count = os.readv(descriptor, buffers)
+            with _open_location(location, os.O_RDWR) as descriptor:
+                lock_range(descriptor, F_OFD_GETLK, fcntl.F_WRLCK, 0, 1)  # A sandbox may lack it.
+                return LinuxSharedFile(os.dup(descriptor))
         except (OSError, ValueError):
             return None
-        return list(buffers) if byte_count == sum(sizes) else None
 
     def try_lock(self, segment: Segment, kind: LockKind) -> bool:
         return _apply_lock(segment, fcntl.LOCK_SH if kind == "shared" else fcntl.LOCK_EX)
@@ -166,6 +249,21 @@ class LinuxSharedMemory:
                 memory.madvise(mmap.MADV_REMOVE)
 
 
+def measure_allocated_bytes(location: str) -> int:
+    """Return 0 if no segment is at `location`."""
+    with contextlib.suppress(OSError, ValueError), _open_location(location) as descriptor:
+        return 512 * os.fstat(descriptor).st_blocks
+    return 0
+
+
+def lock_range(
+    descriptor: int, command: int, lock_type: int, offset: int, length: int
+) -> tuple[int, ...]:
+    """A `length` of 0 extends to the end of the file's offsets."""
+    request = _FLOCK.pack(lock_type, os.SEEK_SET, offset, length, 0)
+    return _FLOCK.unpack(fcntl.fcntl(descriptor, command, request))
+
+
 def _advise_kernel(segment: Segment, advice: int, start: int, stop: int) -> None:
     if isinstance(memory := segment.memory.obj, mmap.mmap):
         start -= start % mmap.PAGESIZE
@@ -183,10 +281,10 @@ def _apply_lock(segment: Segment, operation: int) -> bool:
 
 
 @contextlib.contextmanager
-def _open_location(location: str) -> Iterator[int]:
+def _open_location(location: str, mode: int = os.O_RDONLY) -> Iterator[int]:
     pid, owner_descriptor, name = location.split()
     path = f"/proc/{int(pid)}/fd/{int(owner_descriptor)}"
-    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    descriptor = os.open(path, mode | os.O_NONBLOCK)
     try:
         if not _is_segment_link(os.readlink(f"/proc/self/fd/{descriptor}"), name):
             raise FileNotFoundError(path)  # The process id has been reused.

@@ -13,6 +13,7 @@ BURSTMESH_WORKER_CPUS optional: the CPU quota of a worker without a CPU set
 BURSTMESH_PILOT       optional: set by a pilot that replaces this worker when it exits
 BURSTMESH_KILLED_WORKER optional: a worker of that pilot that has just exceeded its cap
 BURSTMESH_ROLE        optional: see `burstmesh.worker.roles`
+BURSTMESH_TOTALS      optional: the same
 
 Standard output has the line "ready", then "step K" at the start of each step. A pilot's worker
 also prints status lines, and restarts itself to wait for a peer that it has lost.
@@ -137,7 +138,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             gc.collect()  # The sampled model's buffers must not count against the cap.
         engine = create_engine(setup.run, measures_memory=False)
         shared_weight_bytes = setup.plan.weight_bytes * setup.plan.keeps_weights
-        reserve_shared_bytes(shared_weight_bytes + setup.plan.staging_bytes)
+        reserve_shared_bytes(shared_weight_bytes + setup.plan.total_bytes)
         sys.audit("burstmesh.engine_loaded")  # AddressLimit waits for an event after a library.
         meter, compute = BusyMeter(lambda: (time.monotonic(), time.process_time())), None
         if not is_aggregator:
@@ -175,6 +176,7 @@ async def run_worker(runtime: AsyncioRuntime) -> None:
             bool(restarter.segment_location),
             roles.parse_cached_stripe(role),
             role in (roles.MAPPING_ROLE, roles.REDUCER_ROLE),
+            os.environ.get(roles.TOTALS_VARIABLE, ""),
         )
 
     session: WorkerSession = WorkerSession(

@@ -19,7 +19,7 @@ from burstmesh.model.stage import Floats, Memory
 from burstmesh.runtime import Buffer, ResultT
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.transfer.messages import AttemptState, BoundaryKind, CanarySpec
-from burstmesh.transfer.reducer import MAX_STAGED_WINDOW
+from burstmesh.transfer.total_roles import MAX_BATCH_SIZE
 from burstmesh.transfer.weight_coding import compute_digest
 from burstmesh.worker.canary import Canary, pin_thread
 from burstmesh.worker.compute import (
@@ -41,7 +41,7 @@ Post = Callable[[Callable[[], None]], None]
 _SMALL_TASK_BYTES = 12 << 20
 """Below this, a task's page faults take milliseconds, so unused memory is not kept resident."""
 _TOUCH_BYTES = 4 << 20
-_SUM_BATCH_RANGE = (4, MAX_STAGED_WINDOW)
+_SUM_BATCH_RANGE = (4, MAX_BATCH_SIZE)
 """Waking the event threads of the sender and the receiver costs more than handling a sum."""
 _MIN_BATCH_COUNT = 32
 """The last batch of a gradient overlaps no computation."""

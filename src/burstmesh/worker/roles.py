@@ -5,6 +5,8 @@ import re
 from burstmesh.transfer.messages import Stripe
 
 ROLE_VARIABLE = "BURSTMESH_ROLE"
+TOTALS_VARIABLE = "BURSTMESH_TOTALS"
+"""The location of the segment of totals that the pilot holds for an aggregator."""
 AGGREGATOR_ROLE = "aggregator"
 REDUCER_ROLE = "reducer"
 """An aggregator whose host has weight caches."""

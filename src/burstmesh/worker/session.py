@@ -47,13 +47,16 @@ class WorkerSession:
         self._on_exit = on_exit
         self._refusal: str | None = None
         self._has_setup = False
+        self._total_location = ""
 
     def handle_open(self, link: Link) -> None:
         if self.worker:
             self.worker.handle_open(link)
         elif link is self.peer_link:
             self.has_connected = True
-            link.send(self._create_registration())
+            registration = self._create_registration()
+            self._total_location = registration.total_location
+            link.send(registration)
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         if link is self.peer_link and isinstance(message, Setup):
@@ -82,12 +85,18 @@ class WorkerSession:
         elif self.worker:
             self.worker.handle_close(link)
 
-    def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore]:
+    def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore, int]:
         resources = self._load_engine(setup)
-        return resources, resources.create_store(setup)
+        total_epoch = resources.allocate_totals(setup, self._total_location)
+        return resources, resources.create_store(setup), total_epoch
 
     def _start_worker(
-        self, link: Link, setup: Setup, resources: WorkerResources, store: WeightStore
+        self,
+        link: Link,
+        setup: Setup,
+        resources: WorkerResources,
+        store: WeightStore,
+        total_epoch: int,
     ) -> None:
         """The worker is ready once it has passed a canary."""
         beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
@@ -109,6 +118,7 @@ class WorkerSession:
                     link,
                     lambda to: self._connect(to, protocol),
                     canaries,
+                    total_epoch,
                 )
 
         canaries.run_canary(setup.canary, create_worker)

@@ -19,12 +19,13 @@ from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.connections import Connections
 from burstmesh.transfer.deferred import DeferredCall
-from burstmesh.transfer.messages import DesiredState, Report, Setup
+from burstmesh.transfer.host_total import allocate_segment
+from burstmesh.transfer.messages import DesiredState, Report, Setup, TotalSegmentSpec
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
-from burstmesh.transfer.sum_staging import SumStaging
 from burstmesh.transfer.sums import SummarizedPartial
+from burstmesh.transfer.total_roles import TotalRoles
 from burstmesh.transfer.weight_fetcher import WeightFetcher
 from burstmesh.transfer.weight_server import WeightServer
 from burstmesh.transfer.weight_store import WeightStore
@@ -64,6 +65,13 @@ class WorkerResources:
             store.adopt_segment(self.kept_segment, setup.weight_digests)
         return store
 
+    def allocate_totals(self, setup: Setup, location: str) -> int:
+        """Return `Report.total_epoch`. Call it off the event thread."""
+        if not (setup.plan.total_bytes and (file := self.shared_memory.open_file(location))):
+            return 0
+        segment = TotalSegmentSpec.from_plan(location, setup.plan)
+        return allocate_segment(file, segment, len(self.layout.gradient_chunks))
+
 
 class WorkerStateMachine:
     """Handles all links of a worker that has received its Setup."""
@@ -77,6 +85,7 @@ class WorkerStateMachine:
         peer_link: Link,
         dial: Callable[[str], Link],
         canaries: CanaryRunner,
+        total_epoch: int,
     ) -> None:
         plan, layout = setup.plan, resources.layout
         self._runtime = runtime = MeteredRuntime(runtime, resources.meter)
@@ -104,9 +113,10 @@ class WorkerStateMachine:
             max_inline_count=2,
             unmaps_chunks=plan.only_verifies_weights,
         )
-        staging = SumStaging(resources.shared_memory, plan.staging_bytes)
-        self.outbox = Outbox(runtime, self._connections, staging, self._verifier)
-        self._reducer = Reducer(runtime, self._chunks, self._budget, self, resources.shared_memory)
+        self.outbox = Outbox(runtime, self._connections, self._verifier, self._schedule_totals)
+        handlers = (self._handle_added_sums, peer_link.send)
+        self.totals = TotalRoles(runtime, self._chunks, store, self.outbox, self._budget, *handlers)
+        self._reducer = Reducer(runtime, self._chunks, self._budget, self)
         self._checkpoints = CheckpointStore(
             runtime,
             plan.held_checkpoint_bytes,
@@ -133,7 +143,10 @@ class WorkerStateMachine:
         self._state: DesiredState | None = None
         held = ChunkSet(store.held_mask)
         self._last_report = Report(
-            sequence=1, held_weights=held, reached_beacon=canaries.reached_beacon
+            sequence=1,
+            held_weights=held,
+            reached_beacon=canaries.reached_beacon,
+            total_epoch=total_epoch,
         )
         peer_link.send(msgspec.structs.replace(self._last_report, cpu_type=resources.cpu_type))
 
@@ -150,6 +163,7 @@ class WorkerStateMachine:
 
     def close(self) -> None:
         self._reporting.close()
+        self.totals.close()
         for attempt in self.step.attempts.values():
             attempt.cancel()
 
@@ -160,10 +174,6 @@ class WorkerStateMachine:
         match message:
             case messages.Sum():
                 self._reducer.handle_sum(link, message, payload)
-            case messages.StagedSums():
-                self._reducer.handle_batch(link, message)
-            case messages.StagedSumsRead():
-                self.outbox.handle_batch_read(link, message)
             case messages.Credit():
                 self.outbox.handle_credit(link, message)
                 self._release_received_sums()
@@ -307,15 +317,15 @@ class WorkerStateMachine:
             self._open_step(state)
         if not previous or previous.step_id.step != state.step_id.step:
             self._runtime.record_event("step", state.step_id.step)
-        for source in sources:
-            self.outbox.update_source(source, state.generation)
         for spec in state.attempts:
+            self.outbox.update_source(spec.source, state.generation)
             self.step.follow_attempt(spec)
         for node in state.nodes:
             source = node.source
-            self._reducer.set_node(
-                source.role_id, state.step_id, source.missing, node.inputs, node.is_open
-            )
+            self.outbox.update_source(source, state.generation, is_total=bool(node.total))
+            if not node.total:
+                self._reducer.set_node(source.role_id, state.step_id, source.missing, node.inputs)
+        self.totals.follow_state(state)
         if (
             state.nodes
             and not state.attempts
@@ -365,19 +375,30 @@ class WorkerStateMachine:
         self._arena_sum_count -= 1
         self._resumption.schedule()
 
+    def _schedule_totals(self) -> None:
+        self.totals.schedule_work()
+
+    def _handle_added_sums(self, role_id: int) -> None:
+        """A total outlives this process, so an attempt need not retain what it has added."""
+        is_due = self.totals.has_full_total > self._last_report.has_full_total
+        if attempt := self.step.attempts.get(role_id):
+            self.outbox.release_received(role_id)
+            is_due |= not (attempt.is_running or self.outbox.sources[role_id].sums)
+        self._resumption.schedule()
+        if is_due:
+            self._reporting.schedule()
+
     def _release_received_sums(self) -> None:
         """The peer's acknowledgement takes about a report interval, which would limit the rate."""
-        for attempt in self._state.attempts if self._state else ():
-            if attempt.releases_sums:
-                self.outbox.release_received(attempt.source.role_id)
         for node in self._state.nodes if self._state and self._reducer.is_limited else ():
-            if not node.is_only_copy:
+            if not node.total:
                 node_id = node.source.role_id
                 self._reducer.release_totals(node_id, self.outbox.release_received(node_id))
 
     def _resume_work(self) -> None:
         """Let everything that waits for memory try again."""
         self._reducer.request_sums()
+        self.totals.resume_senders()
         self._release_received_sums()
         self._run_due_canary()
         for role_id, attempt in self.step.attempts.items():
@@ -430,7 +451,9 @@ class WorkerStateMachine:
             generation=state.generation,
             is_available=self._is_available(),
             is_running_canary=self._canaries.is_running,
-            has_full_total=self._reducer.has_full_total(),
+            has_full_total=self.totals.has_full_total,
+            total_epoch=self._last_report.total_epoch,
+            shared_weight_location=self.store.get_shared_location(),
             busy_s=busy_time.wall_s,
             cpu_s=busy_time.cpu_s,
             held_weights=ChunkSet(self.store.held_mask),

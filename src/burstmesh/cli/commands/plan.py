@@ -266,7 +266,8 @@ def _parse_values(option: str, text: str, number_type: type[float], count: int) 
 def _print_memory(plan: "MemoryPlan", cap: str) -> None:
     print(f"\nMemory of a worker ({cap})")
     for name, value in plan.get_budgets().items():
-        print(f"  {name.removesuffix('_bytes'):<14}{format_size(value):>11}")
+        if name != "total_bytes":  # Only an aggregator has those.
+            print(f"  {name.removesuffix('_bytes'):<14}{format_size(value):>11}")
     print(f"  Weights are {'kept' if plan.keeps_weights else 'fetched again for backward'}.")
     print(
         f"  Shards in a task: at most {plan.max_shards}, "

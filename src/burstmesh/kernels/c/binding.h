@@ -266,7 +266,21 @@ static PyObject *copy_to_bytes(PyObject *module, PyObject *buffer) {
     return copy;
 }
 
+/* (words, index, expected, desired). Returns the previous word. It is a full memory barrier. */
+static PyObject *compare_exchange(PyObject *module, PyObject *arguments) {
+    Py_buffer view;
+    Py_ssize_t index;
+    unsigned long long word, desired;
+    if (!PyArg_ParseTuple(arguments, "w*nKK", &view, &index, &word, &desired)) return NULL;
+    int is_valid = 0 <= index && index < view.len / 8 && !((uintptr_t)view.buf % 8);
+    if (is_valid) word = __sync_val_compare_and_swap((uint64_t *)view.buf + index, word, desired);
+    PyBuffer_Release(&view);
+    if (!is_valid) return PyErr_Format(PyExc_ValueError, "no aligned word has index %zd", index);
+    return PyLong_FromUnsignedLongLong(word);
+}
+
 __attribute__((constructor)) static void register_functions(void) {
+    methods[method_count++] = (PyMethodDef){"compare_exchange", compare_exchange, METH_VARARGS};
     methods[method_count++] = (PyMethodDef){"start_batch", start_batch, METH_NOARGS};
     methods[method_count++] = (PyMethodDef){"finish_batch", finish_batch, METH_NOARGS};
     methods[method_count++] = (PyMethodDef){"copy_to_bytes", copy_to_bytes, METH_O};

@@ -34,9 +34,7 @@ class Collector:
         gradient_bytes = sum(get_max_packed_bytes(chunk.size) for chunk in context.chunks)
         requests = DeferredCall(runtime, lambda: self.reducer.request_sums())
         self._budget = SumBudget(2 * gradient_bytes + _REQUEST_BYTES, requests.schedule)
-        self.reducer: Reducer = Reducer(
-            runtime, context.chunks, self._budget, self, verifier.store.memory
-        )
+        self.reducer: Reducer = Reducer(runtime, context.chunks, self._budget, self)
         self._step = step
         self._groups = groups
         self._on_acknowledged = on_acknowledged

@@ -5,14 +5,13 @@ late task, and the tasks retain it too, so it takes two deaths to lose it. If th
 the group is divided: the late tasks follow in a sum of their own. The last fallback, direct
 routes, needs only the peer.
 
-The tasks of a running total (`pool.reduction.totals`) cannot send their sums again. So a total
-outlasts its group, and a late task is detached from it: the task follows after the whole group,
-with the chunks that the group's sums did not contain.
+A total (`pool.reduction.totals`) can send its sums again, but its tasks cannot. So it outlasts its
+group, and is late as a whole if one of its tasks is.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from operator import or_
@@ -21,12 +20,13 @@ from statistics import median_low
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.flows import Backlog, Transfer
 from burstmesh.pool.reduction.totals import TotalPolicy
-from burstmesh.pool.reduction.trees import Placement, build_trees, create_node
+from burstmesh.pool.reduction.trees import Placement, build_trees
 from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.scheduling.scheduler import Scheduler
-from burstmesh.pool.sources import Assignment, Node, Role, Task
+from burstmesh.pool.sources import Assignment, Attempt, Node, Role, Task, Total
 from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.messages import TotalFailure
 
 _GROUPING_FRACTION = 0.25
 """A group forms when one of its tasks has come this far, shortly before its first sum."""
@@ -51,7 +51,6 @@ class ReductionGroups:
         topology: Topology,
         estimator: Estimator,
         scheduler: Scheduler,
-        replace_worker: Callable[[Worker], bool],
     ) -> None:
         self.holders: dict[int, Worker] = {}
         """The worker of every node role of this generation."""
@@ -62,7 +61,7 @@ class ReductionGroups:
         self._step = scheduler.step
         self._groups: dict[Node, ReductionGroup] = {}
         """The group of each node. An open total has one of its own."""
-        self._policy = TotalPolicy(scheduler.step, topology, estimator, replace_worker)
+        self._policy = TotalPolicy(scheduler.step, topology, estimator)
 
     def list_nodes(self) -> list[Node]:
         return list(self._groups)
@@ -71,11 +70,13 @@ class ReductionGroups:
         """Children precede their parents."""
         return [*self._scheduler.iterate_tasks(), *self._groups]
 
+    def list_totals(self) -> list[Total]:
+        return [node for node in self._groups if isinstance(node, Total)]
+
     def handle_root_sum(self, root: Node, gradient_index: int, shards: ShardSet) -> None:
         group = self._groups[root]
         group.acknowledged_at = self._context.get_time()
-        has_detached = any(node.detached_shards for node in group.nodes)
-        for task in root.assignment.tasks if has_detached else group.tasks:
+        for task in group.tasks:
             if task.indices.start in shards:
                 task.acknowledge_chunk(gradient_index)
 
@@ -83,48 +84,51 @@ class ReductionGroups:
         for node in self._groups:
             if node.role and node.role.role_id == role_id:
                 node.role = None
+        for task in self._scheduler.iterate_tasks():
+            if task.role and task.role.inlet and task.role.inlet.role_id == role_id:
+                task.role.inlet = None
+
+    def handle_total_failure(self, failure: TotalFailure) -> bool:
+        """Return whether the total was in use until now."""
+        for total in self.list_totals():
+            if total.input_id == failure.total_id and not total.is_lost:
+                self._policy.handle_failure(total, failure)
+                return True
+        return False
 
     def update_needs(self) -> None:
         """Drop the roles that are lost or unfit, and find what each source has yet to deliver."""
         self._link_tasks()
         for node in self._groups:
-            if node.role and not self._can_keep_role(node, worker := node.role.worker):
-                fields = self._estimator.describe_worker(worker)
-                self._step.record_event("reducer_replaced", worker, **fields)
+            role = None if isinstance(node, Total) else node.role
+            if role and not self._topology.can_hold(node, role.worker):
+                fields = self._estimator.describe_worker(role.worker)
+                self._step.record_event("reducer_replaced", role.worker, **fields)
                 node.role = None
         self._compute_needs()
+        self._policy.update_senders(self._groups)
         self._drop_lost_totals()
-        for total in [node for node in self._groups if node.is_open]:
-            for task in total.list_tasks():
-                if task.role and task.role.state == "finished" and not task.needed:
-                    task.role = None
-                    total.released_shard_count += len(task.indices)
-
-    def _can_keep_role(self, node: Node, worker: Worker) -> bool:
-        if self._topology.can_hold(node, worker):
-            return True
-        is_usable = worker.link.close_reason is None and not self._topology.is_direct(worker)
-        # An aggregator's reports wait behind its sums if the peer reads slowly.
-        is_delayed = worker.registration.is_aggregator and not self._estimator.is_slow(worker)
-        is_total = node.released_shard_count or (is_delayed and self._has_total(node))
-        return bool(is_total) and is_usable and self._estimator.can_keep_total(worker)
-
-    def _has_total(self, node: Node) -> bool:
-        return any(other.released_shard_count for other in self._groups[node].nodes)
+        for task in self._scheduler.iterate_tasks():
+            if task.total and task.role and task.role.state == "finished" and not task.needed:
+                task.role = None
 
     def _compute_needs(self) -> None:
-        nodes = {node.role.role_id: node for node in self._groups if node.role}
         for source in reversed(self.list_sources()):
-            if source.role and (report := source.role.find_report()):
-                for stream in report.streams:
+            inlet = source.role.inlet if isinstance(source.role, Attempt) else None
+            for role in (source.role, inlet):
+                for stream in report.streams if role and (report := role.find_report()) else ():
                     known = source.received.get(stream.node_id, 0)
                     source.received[stream.node_id] = known | stream.received.mask
             source.needed = 0 if source.parents else source.missing
-            for role_id in () if source.parents else source.received.keys() & nodes.keys():
-                source.needed &= ~(source.received[role_id] & nodes[role_id].missing)  # Detached.
             for parent in source.parents:
-                received = source.received.get(parent.role.role_id, 0) if parent.role else 0
-                source.needed |= source.missing & parent.needed & ~received
+                if isinstance(parent, Total):  # A worker may have died before its last report.
+                    received = source.received.get(parent.input_id, 0)
+                    received |= parent.role.produced if parent.role else 0
+                    source.received[parent.input_id] = received
+                    source.needed = source.missing & ~received
+                else:
+                    received = source.received.get(parent.role.role_id, 0) if parent.role else 0
+                    source.needed |= source.missing & parent.needed & ~received
             if isinstance(source, Node) and source.role and source.needed & ~source.role.coverage:
                 source.role = None
 
@@ -133,26 +137,32 @@ class ReductionGroups:
         self._link_tasks()
         for group in self._groups.values() if is_paused else ():
             group.acknowledged_at = self._context.get_time()
+        self._policy.update_segments(self.list_totals())
         self._drop_unreachable_totals()
         for assignment in self._scheduler.assignments:
             self._regroup_totals(assignment)
         for group in dict.fromkeys(self._groups.values()):
-            if not group.nodes[0].is_open:
+            if not _is_open(group.nodes[0]):
                 self._divide_if_late(group)
         for assignment in self._scheduler.assignments:
             self._route_new_tasks(assignment)
+        self._policy.update_senders(self._groups)
         for is_last in (False, True):  # New trees follow what is now known about reachability.
             placement = Placement(self._topology, self.list_nodes(), self._estimator.running)
             for group in dict.fromkeys(self._groups.values()):
                 if not all(self._place_node(node, placement) for node in group.nodes):
                     totals = self._dissolve_group(group, "no_reducer", is_direct=is_last)
                     self._form_group([t for t in group.tasks if t.role and not is_last], totals)
+        for total in self.list_totals():
+            self.holders |= {role.role_id: role.worker for role in total.list_roles()}
 
     def iterate_transfers(self) -> Iterator[tuple[Transfer, Backlog]]:
         for source in self.list_sources():
             if not source.role or not (report := source.role.find_report()):
                 continue
             role, parents = source.role, {p.role.role_id: p for p in source.parents if p.role}
+            if isinstance(role, Attempt) and role.inlet:
+                parents = {role.inlet.role_id: source.parents[0]}
             for stream in report.streams:
                 parent = parents.get(stream.node_id)
                 if parent or (source.is_direct and stream.node_id == source.assignment.node_id):
@@ -167,11 +177,8 @@ class ReductionGroups:
     def _link_tasks(self) -> None:
         """Follow the tasks that have been split or removed."""
         for node, group in self._groups.items():
-            node.children, group.tasks, node.missing = (
-                [],
-                [],
-                node.is_open * node.assignment.incomplete,
-            )
+            node.children, group.tasks = [], []
+            node.missing = _is_open(node) * node.assignment.incomplete
         for source in self.list_sources():
             for parent in source.parents:
                 parent.children.append(source)
@@ -179,14 +186,6 @@ class ReductionGroups:
             if source.parents and isinstance(source, Task):
                 self._groups[source.parents[0]].tasks.append(source)
         self._groups = {node: group for node, group in self._groups.items() if group.tasks}
-        for node in self._groups:
-            if node.is_host_sum:
-                count = sum(
-                    len(t.indices)
-                    for t in node.list_tasks()
-                    if (t.role.releases_sums if t.role else not t.needed)
-                )
-                node.released_shard_count = max(node.released_shard_count, count)
 
     def _route_new_tasks(self, assignment: Assignment) -> None:
         """Each group costs the peer's link a gradient, so one takes a whole round of attempts.
@@ -194,28 +193,22 @@ class ReductionGroups:
         While shards are queued and an earlier group is computing, more attempts are about to start.
         The new ones keep their sums meanwhile. The earlier group does not depend on them.
         """
-        tasks, unrouted = self._list_attached_tasks(assignment), []
+        tasks, unrouted = assignment.tasks, []
         for task in tasks:
             if task.role and not task.parents and not task.is_direct:
                 topology, worker = self._topology, task.role.worker
                 task.is_direct = topology.is_direct(worker) or topology.is_on_demand(worker)
                 if not task.is_direct:
                     unrouted.append(task)
-        can_open = self._policy.can_open(assignment)
-        totals = self._add_to_totals(assignment, unrouted, can_open)
-        unrouted = [task for task in unrouted if not task.parents]
+        totals = [t for t in self.list_totals() if t.is_open and t.assignment is assignment]
+        can_open = self._policy.can_stay_open(assignment)
+        if totals or can_open:
+            unrouted = self._add_to_totals(unrouted, totals, min_task_count=1 if can_open else 2)
         queued = [task for task in tasks if task.needed and not task.role]
         retries = list(filter(self._will_catch_up, queued))
-        if totals:
-            cause = self._policy.find_flush_cause(totals)
-            if cause or not can_open:
-                self._policy.handle_flush(assignment, cause or "last_round")
-                for total in totals:
-                    del self._groups[total]
-                self._form_group(unrouted + retries, totals)
-                return
-        has_totals = any(node.is_open or node.released_shard_count for node in self._groups)
-        if can_open and all(self._policy.awaits_holder(task, has_totals) for task in unrouted):
+        if totals and (cause := self._policy.find_flush_cause(totals)):
+            self._policy.handle_flush(assignment, cause)
+            self._form_group(unrouted + retries, totals)
             return
         is_due = any(
             task.role and (task.role.fraction >= _GROUPING_FRACTION or task.role.produced)
@@ -224,7 +217,7 @@ class ReductionGroups:
         earlier_count = sum(
             bool(task.role and task.role.state != "finished")
             for task in tasks
-            if task.parents and not task.parents[0].is_open
+            if task.parents and not _is_open(task.parents[0])
         )
         is_round_open = any(not task.lost_workers for task in queued)
         is_round_open &= earlier_count > _MAX_EARLIER_SHARE * len(unrouted)
@@ -232,85 +225,79 @@ class ReductionGroups:
             self._form_group(unrouted + retries)
 
     def _add_to_totals(
-        self, assignment: Assignment, tasks: list[Task], can_open: bool
-    ) -> list[Node]:
-        """Add each task to the open total of its host, if possible. Return all open totals."""
-        totals = {
-            node.role.worker.memory_domain: node
-            for node in self._groups
-            if node.is_open and node.role and node.assignment is assignment
-        }
-        holders = self._policy.find_holders(self._groups) if can_open and tasks else {}
-        for task in tasks:
-            assert task.role
-            if total := totals.get(domain := task.role.worker.memory_domain):
-                task.parents.append(total)
-                total.children.append(task)
-                total.shards |= task.shards
-            elif holder := holders.get(domain):
-                total = totals[domain] = create_node(self._context, [task], -1)
-                total.is_open = True
-                total.missing = total.needed = assignment.incomplete
-                self._assign_role(total, holder)
-                self._add_own_group(total)
-        return list(totals.values())
+        self, tasks: list[Task], totals: list[Total], min_task_count: int
+    ) -> list[Task]:
+        """Add tasks to their hosts' open `totals`, to which new ones are appended. Return the rest.
 
-    def _add_own_group(self, total: Node) -> None:
+        A host with a flushed one in `totals` gets no other.
+        """
+        by_host: defaultdict[str, list[Task]] = defaultdict(list)
+        for task in tasks:
+            if task.role:
+                by_host[task.role.worker.memory_domain].append(task)
+        known = {total.domain: total for total in totals}
+        for domain, members in by_host.items():
+            if not (total := known.get(domain)) and len(members) >= min_task_count:
+                total = self._policy.open_total(members[0].assignment, domain)
+                totals += [total] if total else []
+            if total and total.is_open:
+                for task in members:
+                    task.parents.append(total)
+                    total.children.append(task)
+                    total.shards |= task.shards
+                self._add_own_group(total)
+        return [task for task in tasks if not task.parents]
+
+    def _add_own_group(self, total: Total) -> None:
         self._groups[total] = ReductionGroup([total], total.list_tasks(), self._context.get_time())
 
     def _regroup_totals(self, assignment: Assignment) -> None:
         """Group the totals that have outlasted a lost one, now that its retries have workers."""
         totals = [
-            node
-            for node in self._groups
-            if node.assignment is assignment
-            and not (node.is_open or node.parents or node.is_direct)
+            total
+            for total in self.list_totals()
+            if total.assignment is assignment
+            and not (total.is_open or total.parents or total.is_direct)
         ]
         if totals:
             tasks = [
                 task
-                for task in self._list_attached_tasks(assignment)
+                for task in assignment.tasks
                 if not (task.parents or task.is_direct) and (task.role or task.lost_workers)
                 if not (task.role and self._topology.is_direct(task.role.worker))
             ]
-            for total in totals:
-                del self._groups[total]
             self._form_group(tasks, totals)
 
-    def _list_attached_tasks(self, assignment: Assignment) -> list[Task]:
-        detached = reduce(or_, (node.detached_shards.mask for node in self._groups), 0)
-        return [task for task in assignment.tasks if not task.shards.mask & detached]
-
     def _drop_unreachable_totals(self) -> None:
-        placement = Placement(self._topology, (), ())
-        for total in self._groups:
-            if total.role and (total.is_open or total.released_shard_count):
+        """An attempt that may talk only to the peer cannot use an inlet either."""
+        topology, placement = self._topology, Placement(self._topology, (), ())
+        for total in self.list_totals():
+            if total.role:
                 total.accepts_remote_inputs = placement.accepts_all_hosts(total.role.worker)
-                if not placement.is_reachable(total, total.role.worker):
-                    total.role = None
+                total.is_lost |= any(
+                    not topology.find_address(worker, total.role.worker)
+                    or (topology.is_direct(worker) and not topology.is_beside_peer(worker))
+                    for task in total.list_tasks()
+                    if task.needed and task.role
+                    if (worker := task.role.worker).memory_domain != total.domain
+                )
         self._drop_lost_totals()
 
     def _drop_lost_totals(self) -> None:
         """Their tasks are computed again on any host, so their parents' chunks are dropped too."""
-        while lost := [
-            node
-            for node in self._groups
-            if not node.role and (node.is_open or (node.released_shard_count and node.needed))
-        ]:
-            total, group = lost[0], self._groups[lost[0]]
-            self._policy.handle_loss(total)
-            if total.is_open:
-                self._remove_group(group, [])
-            else:
-                totals = self._dissolve_group(group, "lost_total", is_direct=False)
-                if totals and self._estimator.max_threads > 1:
-                    # With threads they catch up sooner than the peer receives a further gradient.
-                    for task in group.tasks:
-                        self._scheduler.mark_as_retry(task)
-                    for kept in totals:
-                        self._add_own_group(kept)
-                else:
-                    self._form_group([task for task in group.tasks if task.role], totals)
+        for total in self.list_totals():
+            total.role = None if total.is_lost else total.role
+        while lost := [t for t in self.list_totals() if t.is_lost and (t.is_open or t.needed)]:
+            group = self._groups[lost[0]]
+            totals = self._dissolve_group(group, "lost_total", is_direct=False)
+            if totals and self._estimator.max_threads > 1:
+                # With threads they catch up sooner than the peer receives a further gradient.
+                for task in group.tasks:
+                    self._scheduler.mark_as_retry(task)
+                for kept in totals:
+                    self._add_own_group(kept)
+            elif not lost[0].is_open:
+                self._form_group([task for task in group.tasks if task.role], totals)
             self._compute_needs()
 
     def _will_catch_up(self, task: Task) -> bool:
@@ -319,15 +306,18 @@ class ReductionGroups:
         has_threads = has_cores and self._estimator.max_threads > 1
         return has_threads and not (task.parents or task.is_direct)
 
-    def _form_group(self, tasks: list[Task], totals: Sequence[Node] = ()) -> None:
-        running = self._estimator.running
+    def _form_group(self, tasks: list[Task], earlier_totals: Sequence[Total] = ()) -> None:
+        totals, running = list(earlier_totals), self._estimator.running
+        tasks = self._add_to_totals(tasks, totals, min_task_count=2)
+        for total in totals:
+            self._groups.pop(total, None)
+            total.is_open = False
+            total.missing = reduce(or_, (task.missing for task in total.children))
         if nodes := build_trees(
             self._context, self._topology, tasks, running, self._groups, totals
         ):
             members = [task for task in tasks if task.parents]
-            for total in totals:
-                total.is_open = False
-                members += total.list_tasks()
+            members += [task for total in totals for task in total.list_tasks()]
             group = ReductionGroup(nodes, members, self._context.get_time())
             self._groups |= dict.fromkeys(nodes, group)
             self._step.record_event("group", tasks=len(members), nodes=len(nodes))
@@ -336,7 +326,7 @@ class ReductionGroups:
         states: defaultdict[str, list[Task]] = defaultdict(list)
         for task in group.tasks:
             state = task.role.state if task.role else "queued"
-            if task.role and self._topology.is_direct(task.role.worker):
+            if task.role and self._topology.is_direct(task.role.worker) and not task.total:
                 state = "bypassing"
             states[state if task.needed or state == "blocked" else "finished"].append(task)
         waiting, median_task_duration_s = (
@@ -354,20 +344,26 @@ class ReductionGroups:
             start_s = median_low(map(estimate_s, waiting))
             lateness_s = max(remaining.values(), default=-math.inf) - start_s + idle_s
             # The sums that wait for queued tasks may fill every worker that could run them.
-            is_stuck = remaining and len(remaining) == len(states["queued"])
+            holding = [task for task in waiting if task.role or not task.total]
+            is_stuck = holding and remaining and len(remaining) == len(states["queued"])
             if is_stuck and idle_s > self._estimator.timeout_s:
                 late = states["queued"]
+                for total in filter(None, (task.total for task in late)):
+                    is_full = any(task.needed and task.total is total for task in holding)
+                    total.is_lost |= is_full and idle_s > _MAX_WAIT * median_task_duration_s
             elif lateness_s > self._get_wait_limit_s(group):
                 # The tasks that are half as late go too, or each would cause another division.
                 middle_s = (start_s + max(remaining.values())) / 2
                 late = [t for t, time_s in remaining.items() if time_s >= middle_s or not t.role]
                 late = late or list(remaining)
-        if late and any(node.released_shard_count for node in group.nodes):
-            self._detach_tasks(group, late)
-        elif late:
-            self._dissolve_group(group, "late_tasks", is_direct=False)
-            self._form_group([task for task in group.tasks if task.role and task not in late])
-            self._form_group([task for task in late if task not in states["bypassing"]])
+        late_totals = list(dict.fromkeys(task.total for task in late if task.total))
+        is_prompt = (task not in late and task.total not in late_totals for task in group.tasks)
+        if states["bypassing"] or (late and any(is_prompt)):
+            totals = self._dissolve_group(group, "late_tasks", is_direct=False)
+            prompt = [task for task in group.tasks if task.role and task not in late]
+            self._form_group(prompt, [total for total in totals if total not in late_totals])
+            late = [task for task in late if not (task.parents or task in states["bypassing"])]
+            self._form_group(late, [total for total in totals if total in late_totals])
         elif len(waiting) == len(group.tasks) and idle_s > 3 * max(
             median_task_duration_s, 2 * self._estimator.timeout_s
         ):
@@ -387,58 +383,46 @@ class ReductionGroups:
         task_s = max(estimator.median_task_duration_s, median_low(durations or [0.0]))
         return _MAX_WAIT * task_s * group_count + estimator.timeout_s
 
-    def _detach_tasks(self, group: ReductionGroup, tasks: list[Task]) -> None:
-        self._step.record_event("group_divided", cause="detached_tasks")
-        group.acknowledged_at = self._context.get_time()
-        for task in tasks:
-            task.parents[0].detached_shards |= task.shards
-            task.parents = []
-        self._link_tasks()
-
-    def _dissolve_group(self, group: ReductionGroup, reason: str, is_direct: bool) -> list[Node]:
+    def _dissolve_group(self, group: ReductionGroup, reason: str, is_direct: bool) -> list[Total]:
         """Its sources send everything that the peer lacks again, so no partial can overlap.
 
         Return the totals that need a new group. `group.tasks` keeps the tasks outside totals.
         """
-        self._step.record_event("group_dissolved" if is_direct else "group_divided", cause=reason)
-        totals = [
-            node
-            for node in group.nodes
-            if node.released_shard_count
-            and node.role
-            and node.children
-            and not (is_direct and node.is_direct)
-        ]
-        self._remove_group(group, totals)
-        if not is_direct:
-            return totals
-        for task in group.tasks:
-            task.is_direct = task.role is not None
-        for total in totals:
-            total.is_direct = True
-            self._groups[total] = ReductionGroup(
-                [total], total.list_tasks(), self._context.get_time()
-            )
-        return []
-
-    def _remove_group(self, group: ReductionGroup, kept_totals: list[Node]) -> None:
+        if not _is_open(group.nodes[0]):
+            event_name = "group_dissolved" if is_direct else "group_divided"
+            self._step.record_event(event_name, cause=reason)
+        totals = []
         for node in group.nodes:
             del self._groups[node]
-        group.tasks = [task for task in group.tasks if task.parents[0] not in kept_totals]
-        for source in (*group.tasks, *kept_totals):
+            if isinstance(node, Total) and node.children:
+                if node.is_lost or (is_direct and node.is_direct):
+                    self._policy.handle_loss(node)
+                else:
+                    totals.append(node)
+        group.tasks = [task for task in group.tasks if task.total not in totals]
+        sources: list[Task | Total] = [*group.tasks, *totals]
+        for source in sources:
             source.parents, source.received, source.needed = [], {}, source.missing
-            source.is_direct = False
-
-    def _assign_role(self, node: Node, worker: Worker) -> None:
-        node.role = Role(self._context.create_id(), worker, node.needed)
-        self.holders[node.role.role_id] = worker
+            source.is_direct = is_direct and (source.role is not None or source in totals)
+            if isinstance(source.role, Attempt):
+                source.role.inlet = None
+        for total in totals if is_direct else ():
+            self._add_own_group(total)
+        return [] if is_direct else totals
 
     def _place_node(self, node: Node, placement: Placement) -> bool:
+        if isinstance(node, Total):
+            return True
         if node.role and not placement.is_reachable(node, node.role.worker):
             self._step.record_event("reducer_replaced", node.role.worker)
             node.role = None
         if node.needed and not node.role:
             if (worker := placement.choose_worker(node)) is None:
                 return False
-            self._assign_role(node, worker)
+            node.role = Role(self._context.create_id(), worker, node.needed)
+            self.holders[node.role.role_id] = worker
         return True
+
+
+def _is_open(node: Node) -> bool:
+    return isinstance(node, Total) and node.is_open

@@ -12,7 +12,7 @@ from functools import cached_property, reduce
 from operator import or_
 
 from burstmesh.pool.context import PoolContext, Worker
-from burstmesh.pool.sources import Node, Task
+from burstmesh.pool.sources import Node, Task, Total
 from burstmesh.pool.topology import Topology
 from burstmesh.training.shards import ChunkSet
 
@@ -31,10 +31,10 @@ def build_trees(
     tasks: Sequence[Task],
     running: Collection[Worker],
     existing_nodes: Collection[Node],
-    totals: Sequence[Node],
+    totals: Sequence[Total],
 ) -> list[Node]:
     """Return `totals`, and the nodes above them and `tasks`. Children precede their parents."""
-    nodes = list(totals)
+    nodes: list[Node] = list(totals)
 
     def add_level(
         sources: Sequence[Task | Node], stripe: int, fan_in: int, node_limit: float = math.inf
@@ -46,17 +46,18 @@ def build_trees(
                 sources[index * len(sources) // count : (index + 1) * len(sources) // count]
             )
             if len(children) > 1 and len(nodes) < node_limit:
-                nodes.append(create_node(context, children, stripe))
+                nodes.append(_create_node(context, children, stripe))
                 level.append(nodes[-1])
             else:
                 level += children
         return level
 
     by_host: defaultdict[str, list[Task | Node]] = defaultdict(list)
-    sources: list[Task | Node] = [*tasks, *totals]
-    for source in sources:
-        if source.role:
-            by_host[source.role.worker.memory_domain].append(source)
+    for task in tasks:
+        if task.role:
+            by_host[task.role.worker.memory_domain].append(task)
+    for total in totals:
+        by_host[total.domain].append(total)
     fan_in, chunk_count = context.config.fan_in or _DEFAULT_FAN_IN, len(context.chunks)
     inputs: list[Task | Node] = [task for task in tasks if not task.role]
     for host, members in by_host.items():
@@ -113,8 +114,8 @@ class Placement:
         self._heaps: dict[bool, list[tuple[int, ...]]] = {}
         """The servers' ranks by `Node.is_local`. A rank only grows, so it is updated at the top."""
         for node in nodes:
-            if node.role:
-                self._add_node(node, node.role.worker)
+            for role in node.list_roles():
+                self._add_node(node, role.worker)
 
     def accepts_all_hosts(self, holder: Worker) -> bool:
         return self._topology.is_listening(holder) and not self._topology.reachability.isolated
@@ -197,7 +198,7 @@ class Placement:
         self._host_loads[worker.memory_domain] += not node.is_local
 
 
-def create_node(context: PoolContext, children: list[Task | Node], stripe: int) -> Node:
+def _create_node(context: PoolContext, children: list[Task | Node], stripe: int) -> Node:
     """The stripe -1 holds all chunks, and belongs to the node of one host."""
     missing = stripe & reduce(or_, (child.missing for child in children))
     node = Node(
@@ -209,7 +210,6 @@ def create_node(context: PoolContext, children: list[Task | Node], stripe: int) 
         stripe=stripe,
         is_local=stripe == -1,
         children=children,
-        has_node_inputs=any(isinstance(child, Node) for child in children),
     )
     for child in children:
         child.parents.append(node)

@@ -245,11 +245,12 @@ class Dispatcher:
             and sibling.role.worker.memory_domain not in homes
         )
         queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
-        if task.is_summed_by_aggregator and self._estimator.max_threads > 1:
+        if task.total and self._estimator.max_threads > 1:
             # With threads, the transfer of its own sums takes longer than their computation.
             queued += _GRADIENT_TRANSFER * 2 * task.needed.bit_count() / len(self._context.chunks)
         # A running total that one of its attempts cannot reach is computed again.
-        queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
+        if task.total and not task.total.accepts_remote_inputs:
+            queued += task.total.finished_shard_count
         return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
 
     def _move_late_attempts(self, ranking: CpuSetRanking) -> bool:
@@ -350,6 +351,8 @@ class Dispatcher:
 
 def _list_homes(task: Task) -> set[str]:
     """Return the memory domains that add the sums of `task`."""
+    if task.total:
+        return {task.total.domain}
     return {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
 
 

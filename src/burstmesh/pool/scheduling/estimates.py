@@ -44,8 +44,6 @@ _MAX_COMMON_TIMEOUTS = 4
 """A delay of most hosts' reports is the peer's or its link's, for up to this many timeouts."""
 _MIN_OUTAGE_HOSTS = 16
 """An outage is the silence of an eighth of the workers, on at least this many hosts."""
-_TOTAL_TIMEOUTS = 3
-"""A silent aggregator keeps its total this long, since its host's shards are lost with that."""
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
 
@@ -390,14 +388,6 @@ class Estimator:
         """
         is_slow = self.is_slow(worker) and self.is_throttled(worker)
         return not is_slow and self.get_delay_s(worker) <= self.timeout_s / (1 + self._has_outage)
-
-    def can_keep_total(self, worker: Worker) -> bool:
-        """Return whether waiting for `worker` may cost less than computing its total again."""
-        if worker not in self._workers or self.get_link_delay_s(worker):
-            return False
-        is_slow = self._get_share(worker) * _SLOW_FACTOR * _NOISE_FACTOR < self._typical_share
-        is_late = self.get_silence_s(worker) > _TOTAL_TIMEOUTS * self.timeout_s
-        return not (is_late or (is_slow and self.is_throttled(worker)))
 
     def describe_worker(self, worker: Worker) -> dict[str, float]:
         """Return the fields of an event that explain a decision against `worker`."""

@@ -75,7 +75,6 @@ class Scheduler:
             if report.state == "waiting" and worker.report.requested_weights:
                 attempt.weight_wait_s += now - (attempt.reported_at or now)
             attempt.reported_at = now
-            attempt.was_blocked |= report.state == "blocked"
             if report.checkpoint_stage is not None:
                 attempt.task.confirm_checkpoint(report.checkpoint_stage)
             if has_advanced:  # The CPU time of a hung attempt is no measure of its host.

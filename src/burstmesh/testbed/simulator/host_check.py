@@ -1,35 +1,38 @@
-"""An exhaustive check of one host with two open steps: a segment of weights, and a running total.
+"""An exhaustive check of one host with two open steps: a segment of weights, and one of totals.
 
 Each model drives the real class. Its states cannot be copied, so the search replays each schedule.
 """
 
-from collections.abc import Callable, Hashable, Iterator
-from dataclasses import dataclass, field
-from functools import partial
-from typing import Protocol, TypeAlias, cast
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from functools import cache, partial
+from typing import NamedTuple, Protocol, TypeAlias, cast
 
 import numpy as np
 
-from burstmesh.errors import ProtocolError
-from burstmesh.runtime import Link
 from burstmesh.testbed.simulator.engine import build_layout
-from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
+from burstmesh.testbed.simulator.machine import Machine, MachineFile, SimulatedFile, SimulatedMemory
 from burstmesh.testbed.simulator.model_check import CheckResult
-from burstmesh.testbed.simulator.runtime import Process, ViolationError, World
+from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.training.codec import pack, summarize_packed, unpack
-from burstmesh.training.partial import StepId
-from burstmesh.training.shards import ChunkSet, ShardSet
-from burstmesh.transfer.budget import SumBudget
-from burstmesh.transfer.messages import Credit, InputSpec, Offer, Sum, SumMismatch
-from burstmesh.transfer.reducer import Reducer
-from burstmesh.transfer.shared_memory import Segment
+from burstmesh.training.partial import Partial, StepId
+from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.host_total import (
+    CorruptTotalError,
+    HostTotal,
+    LostClaimError,
+    allocate_segment,
+)
+from burstmesh.transfer.messages import TotalSegmentSpec, TotalSpec
+from burstmesh.transfer.shared_memory import Segment, SharedFile
 from burstmesh.transfer.sums import SummarizedPartial, encode_term
 from burstmesh.transfer.weight_segments import ALL_CHUNKS, WeightSegments
 
 _Moves: TypeAlias = Iterator[tuple[str, Callable[[], None]]]
 _GENERATION_COUNT = 3
-_CHUNKS = build_layout(1, is_tied=False).gradient_chunks
-_NODE_ID = 1
+_CHUNKS = build_layout(1, is_tied=False).gradient_chunks[:2]
+_SEGMENT = TotalSegmentSpec("", 4096, 0)
+_STEP_ID = StepId(1, b"")
+_EARLIER_SHARD = 2
 
 
 class _Model(Protocol):
@@ -126,110 +129,135 @@ class _SegmentModel:
                 raise ViolationError("P2", f"generation {generation} maps the weights of {written}")
 
 
-@dataclass(eq=False)
-class _Attempt:
-    """Also stands for its link to the aggregator."""
+class _PendingCall(BaseException):
+    """Has the name and the arguments of a program's next call of a SharedFile."""
 
-    role_id: int
-    input_id: int
-    shard: int
-    has_offered: bool = False
-    requested: ChunkSet = field(default_factory=ChunkSet)
-    sent_count: int = 0
 
-    def send(self, credit: Credit) -> None:
-        self.requested |= credit.requested
+class _ReplayedFile:
+    """Answers a program's calls with their earlier results, and ends it at the first new one."""
+
+    def __init__(self, results: tuple[object, ...]) -> None:
+        self._results = list(reversed(results))
+        self._pending: _PendingCall | None = None
+
+    def map_words(self, word_count: int) -> None:
+        pass
+
+    def __getattr__(self, name: str) -> Callable[..., object]:
+        def replay_call(*arguments: object) -> object:
+            if self._results:
+                return self._results.pop()
+            self._pending = self._pending or _PendingCall(name, arguments)
+            raise self._pending  # The calls of `finally` blocks come later.
+
+        return replay_call
+
+
+def _open_total(file: SharedFile, claim_number: int) -> HostTotal:
+    return HostTotal(file, TotalSpec(0, _SEGMENT, 0, (claim_number,)), _STEP_ID, _CHUNKS)
+
+
+def _add_shard(total: HostTotal, shard: int, gradient_index: int) -> None:
+    size = _CHUNKS[gradient_index].size
+    packed = pack((np.arange(size) == shard).astype(np.int64))
+    term = encode_term(shard, *summarize_packed(packed, size))
+    addend = Partial(_STEP_ID, gradient_index, ShardSet(1 << shard), packed)
+    if not total.add_sum(SummarizedPartial(addend, term)):
+        raise ViolationError("progress", f"no extent is free for shard {shard}")
+
+
+def _read_shards(total: HostTotal, gradient_index: int) -> list[int]:
+    """Return the shards of a chunk, after comparing them with its values."""
+    if not (held := total.read_sum(gradient_index)):
+        return []
+    counts = unpack(held.partial.packed, _CHUNKS[gradient_index].size)
+    if (added := np.arange(counts.size).repeat(counts).tolist()) != list(held.partial.shards):
+        raise ViolationError("P2", f"total {gradient_index} of {held.partial.shards} has {added}")
+    return list(added)
+
+
+class _Program(NamedTuple):
+    """Adds `shard` to the first chunks of a total. Without one, it reads them."""
+
+    claim_number: int
+    shard: int | None
+    chunk_count: int
+
+    def find_next_call(self, results: tuple[object, ...]) -> _PendingCall | None:
+        try:
+            total = _open_total(cast(SharedFile, _ReplayedFile(results)), self.claim_number)
+            for index in range(self.chunk_count):
+                if self.shard is None:
+                    _read_shards(total, index)
+                else:
+                    _add_shard(total, self.shard, index)
+        except _PendingCall as call:
+            return call
+        except LostClaimError:
+            pass
+        return None
+
+
+_PROGRAM_PAIRS = (
+    (_Program(1, 0, 1), _Program(1, 1, 2)),
+    (_Program(1, 0, 1), _Program(1, 0, 2)),  # A retry beside the earlier attempt.
+    (_Program(1, None, 1), _Program(1, 1, 2)),
+    (_Program(1, 0, 2), _Program(2, 1, 1)),  # A worker of an earlier total.
+)
 
 
 class _TotalModel:
-    """An open total adds two shards. The first is retried while its earlier attempt still sends."""
+    """Two processes call the segment in any order. Its first chunk begins with another shard.
 
-    def __init__(self) -> None:
-        self._world, memory = World(0), SimulatedMemory(Machine("host", 1), lambda: True)
-        self._reducer = Reducer(
-            Process(self._world, "host"), _CHUNKS, SumBudget(1 << 20), self, memory
-        )
-        self._attempts = [_Attempt(10 + shard, shard, shard) for shard in (1, 0)]
-        self._addends: list[tuple[int, int]] = []
-        self._is_open = True
-        self._update_node()
+    A process that makes no further call stands for a paused or killed one.
+    """
+
+    def __init__(
+        self,
+        programs: Sequence[_Program],
+        find_next_call: Callable[[_Program, tuple[object, ...]], _PendingCall | None],
+    ) -> None:
+        self._programs, self._find_next_call, self._file = programs, find_next_call, MachineFile()
+        self._accesses = [SimulatedFile(self._file, lambda: True) for _ in programs]
+        for access in self._accesses:
+            allocate_segment(access, _SEGMENT, len(_CHUNKS))
+        _add_shard(_open_total(self._accesses[0], 1), _EARLIER_SHARD, 0)
+        self._results: list[tuple[object, ...]] = [() for _ in programs]
 
     def list_moves(self) -> _Moves:
-        for attempt in self._attempts:
-            name = f"attempt {attempt.role_id} at shard {attempt.shard}"
-            if not attempt.has_offered:
-                yield f"{name} connects", partial(self._send_offer, attempt)
-            elif attempt.sent_count in attempt.requested:
-                yield f"{name} sends chunk {attempt.sent_count}", partial(self._send_sum, attempt)
-        if len(self._attempts) < 3:
-            yield "shard 0 is retried", partial(self._retry_shard, is_divided=False)
-            yield "shard 0 is retried as a new input", partial(self._retry_shard, is_divided=True)
-        if self._is_open:
-            yield "the total is flushed", self._flush_total
+        for index, program in enumerate(self._programs):
+            if call := self._find_next_call(program, self._results[index]):
+                yield f"{program} calls {call.args[0]}", partial(self._run_call, index, *call.args)
 
     def get_state(self) -> Hashable:
-        attempts = [
-            (a.input_id, a.has_offered, a.requested.mask, a.sent_count) for a in self._attempts
-        ]
-        return tuple(attempts), tuple(sorted(self._addends)), self._is_open
+        return self._programs, tuple(self._results), hash(bytes(self._file.data))
 
-    def handle_addend(self, input_id: int, gradient_index: int, shards: ShardSet) -> None:
-        self._addends.append((input_id, gradient_index))
-
-    def handle_total(self, node_id: int, gradient_index: int, total: SummarizedPartial) -> None:
-        counts = unpack(total.partial.packed, _CHUNKS[gradient_index].size)[:2].tolist()
-        if counts != [1, 1]:
-            raise ViolationError("P2", f"total {gradient_index} counts its shards {counts} times")
-
-    def handle_mismatch(self, mismatch: SumMismatch) -> None:
-        raise ViolationError("P2", f"total {mismatch.gradient_index} contradicts its checksum")
-
-    def get_weight_location(self) -> str:
-        return ""
-
-    def _update_node(self) -> None:
-        chunks, latest = ChunkSet.from_range(0, len(_CHUNKS)), {a.shard: a for a in self._attempts}
-        specs = [InputSpec(a.input_id, ShardSet(1 << a.shard), chunks) for a in latest.values()]
-        self._reducer.set_node(_NODE_ID, StepId(1, b""), chunks, specs, self._is_open)
-        self._world.run_events(self._world.time + 1)
-
-    def _retry_shard(self, is_divided: bool) -> None:
-        role_id = 10 + len(self._attempts)
-        input_id = role_id if is_divided else self._attempts[-1].input_id
-        self._attempts.append(_Attempt(role_id, input_id, 0))
-        self._update_node()
-
-    def _flush_total(self) -> None:
-        self._is_open = False
-        self._update_node()
-
-    def _send_offer(self, attempt: _Attempt) -> None:
-        attempt.has_offered, offer = (
-            True,
-            Offer(1, _NODE_ID, attempt.input_id, (attempt.role_id, 1)),
-        )
-        self._reducer.handle_offer(cast(Link, attempt), offer)
-
-    def _send_sum(self, attempt: _Attempt) -> None:
-        chunk, shards = _CHUNKS[attempt.sent_count], ShardSet(1 << attempt.shard)
-        packed = pack((np.arange(chunk.size) == attempt.shard).astype(np.int64))
-        term = encode_term(attempt.role_id, *summarize_packed(packed, chunk.size))
-        attempt.sent_count += 1
-        message = Sum(_NODE_ID, attempt.input_id, chunk.index, shards, term)
-        self._reducer.handle_sum(cast(Link, attempt), message, packed)
-        self._world.run_events(self._world.time + 1)
+    def _run_call(self, index: int, name: str, arguments: tuple[object, ...]) -> None:
+        self._results[index] += (getattr(self._accesses[index], name)(*arguments),)
+        if any(self.list_moves()):
+            return
+        claim_number = max(program.claim_number for program in self._programs)
+        total = _open_total(self._accesses[0], claim_number)
+        for chunk_index in range(len(_CHUNKS)):
+            programs = (p for p in self._programs if p.claim_number == claim_number)
+            expected = {p.shard for p in programs if chunk_index < p.chunk_count} - {None}
+            expected |= {_EARLIER_SHARD} if (claim_number, chunk_index) == (1, 0) else set()
+            if set(shards := _read_shards(total, chunk_index)) != expected:
+                raise ViolationError("P2", f"total {chunk_index} has {shards}, not {expected}")
 
 
 def check_host() -> CheckResult:
-    models: tuple[Callable[[], _Model], ...] = (_SegmentModel, _TotalModel)
+    find_next_call = cache(_Program.find_next_call)
+    models: list[Callable[[], _Model]] = [_SegmentModel]
+    models += [partial(_TotalModel, programs, find_next_call) for programs in _PROGRAM_PAIRS]
     schedules, states = [(model, list[str]()) for model in models], set[Hashable]()
     for create_model, labels in schedules:
         model = create_model()
         try:
             for label in labels:
                 dict(model.list_moves())[label]()
-        except (ViolationError, ProtocolError) as error:
-            return CheckResult(len(states), [*labels, str(error)], 0)
+        except (ViolationError, CorruptTotalError) as error:
+            return CheckResult(len(states), [*labels, f"{type(error).__name__}: {error}"], 0)
         if (state := model.get_state()) not in states:
             states.add(state)
             schedules += [(create_model, [*labels, label]) for label, _ in model.list_moves()]

@@ -1,6 +1,6 @@
 """A machine that flips bits in one simulated pool, and the check that no other is excluded."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Any, Literal, TypeAlias
 
@@ -8,11 +8,11 @@ from burstmesh.errors import ProtocolError
 from burstmesh.pool.context import Worker
 from burstmesh.pool.pool import Pool
 from burstmesh.runtime import Buffer, Link
-from burstmesh.testbed.simulator.machine import Machine
+from burstmesh.testbed.simulator.machine import Machine, SimulatedFile
 from burstmesh.testbed.simulator.pool_simulation import PoolSimulation
 from burstmesh.testbed.simulator.runtime import ViolationError
 from burstmesh.testbed.simulator.workers import SimulatedWorker
-from burstmesh.transfer.messages import Boundary, DesiredState, StagedSums, Sum, Weights
+from burstmesh.transfer.messages import Boundary, DesiredState, Sum, Weights
 
 HostFaultKind: TypeAlias = Literal[
     "received_sum", "retained_sum", "received_boundary", "stored_boundary", "resident_weights"
@@ -76,15 +76,23 @@ class HostFaultInjector:
             self._machines[worker.worker_id] = worker.machine
             handle = partial(self._handle_message, worker, worker.session.handle_message)
             worker.session.handle_message = handle  # type: ignore[method-assign]
-            read_segment = worker.memory.read_segment
+            worker.memory.open_file = partial(  # type: ignore[method-assign]
+                self._open_file, worker, worker.memory.open_file
+            )
 
-            def read_sums(location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
-                buffers = read_segment(location, start, sizes)
-                if buffers and start and self._kind == "received_sum":  # The batch's id is at 0.
-                    return [self._corrupt_copy(worker, buffer) for buffer in buffers]
-                return buffers
-
-            worker.memory.read_segment = read_sums  # type: ignore[method-assign]
+    def _open_file(
+        self,
+        worker: SimulatedWorker,
+        open_file: Callable[[str], SimulatedFile | None],
+        location: str,
+    ) -> SimulatedFile | None:
+        """A sum that is read from a total counts as received."""
+        if (file := open_file(location)) and self._kind == "received_sum":
+            read_bytes = file.read_bytes
+            file.read_bytes = lambda offset, byte_count: self._corrupt_copy(  # type: ignore[method-assign]
+                worker, read_bytes(offset, byte_count)
+            )
+        return file
 
     def _handle_message(
         self,
@@ -106,11 +114,7 @@ class HostFaultInjector:
             raise
         if is_stored and message.role_id is None:
             self._flip_bit(worker, memoryview(stored))
-        elif (
-            state
-            and kind == "retained_sum"
-            and isinstance(message, Sum | StagedSums | DesiredState)
-        ):
+        elif state and kind == "retained_sum" and isinstance(message, Sum | DesiredState):
             for source in state.outbox.sources.values():
                 for retained in source.sums.values():
                     retained.packed = self._corrupt_copy(worker, retained.packed)

@@ -3,11 +3,60 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 from burstmesh.runtime import Buffer
 from burstmesh.testbed.simulator.network import SharedInterface
 from burstmesh.transfer.messages import CpuSet, Host
 from burstmesh.transfer.shared_memory import LockKind, Segment, get_segment_name
+
+
+@dataclass(eq=False)
+class MachineFile:
+    data: bytearray = field(default_factory=bytearray)
+    locks: dict["SimulatedFile", range] = field(default_factory=dict)
+
+
+class SimulatedFile:
+    """Implements SharedFile for one process, which locks one range at a time."""
+
+    def __init__(self, file: MachineFile, is_alive: Callable[[], bool]) -> None:
+        self._file, self._is_alive = file, is_alive
+
+    def get_size(self) -> int:
+        return len(self._file.data)
+
+    def allocate_pages(self, byte_count: int) -> bool:
+        self._file.data = self._file.data or bytearray(byte_count)
+        return True
+
+    def map_words(self, word_count: int) -> None:
+        self._words = memoryview(self._file.data)[: 8 * word_count].cast("Q")
+
+    def copy_words(self) -> bytes:
+        return bytes(self._words)
+
+    def compare_exchange(self, word_index: int, expected: int, desired: int) -> int:
+        if (word := self._words[word_index]) == expected:
+            self._words[word_index] = desired
+        return word
+
+    def read_bytes(self, offset: int, byte_count: int) -> Buffer:
+        return bytes(self._file.data[offset : offset + byte_count])
+
+    def write_parts(self, offset: int, parts: Sequence[Buffer]) -> None:
+        data = b"".join(parts)
+        memoryview(self._file.data)[offset : offset + len(data)] = data
+
+    def try_lock_range(self, offset: int, byte_count: int) -> bool:
+        others = (r for f, r in self._file.locks.items() if f is not self and f._is_alive())
+        if any(r.start < offset + byte_count and offset < r.stop for r in others):
+            return False
+        self._file.locks[self] = range(offset, offset + byte_count)
+        return True
+
+    def unlock_range(self, offset: int, byte_count: int) -> None:
+        del self._file.locks[self]
 
 
 class Machine:
@@ -29,6 +78,8 @@ class Machine:
         self.locks: defaultdict[str, dict[str, LockKind]] = defaultdict(dict)
         """By segment name and beacon."""
         self.segment_ids = itertools.count()
+        self.files: dict[str, MachineFile] = {}
+        """The segments of totals that the machine's pilot holds, by location."""
 
     def get_contention(self) -> float:
         return max(1.0, self.get_demand() / self.core_count)
@@ -66,11 +117,9 @@ class SimulatedMemory:
         memory, _ = self._machine.segments[name]
         return Segment(f"{self.beacon} {name}", memoryview(memory).toreadonly())
 
-    def read_segment(self, location: str, start: int, sizes: Sequence[int]) -> list[Buffer] | None:
-        if not (segment := self.open_segment(location, 0)):
-            return None
-        ranges = itertools.pairwise(itertools.accumulate(sizes, initial=start))
-        return [bytes(segment.memory[first:end]) for first, end in ranges]
+    def open_file(self, location: str) -> SimulatedFile | None:
+        file = self._machine.files.get(location) if self._can_map else None
+        return SimulatedFile(file, self._is_alive) if file else None
 
     def try_lock(self, segment: Segment, kind: LockKind) -> bool:
         locks = self._machine.locks[segment.name]

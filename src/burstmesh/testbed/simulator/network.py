@@ -17,7 +17,6 @@ from burstmesh.errors import ProtocolError
 from burstmesh.net.frames import HEADER, WireProtocol
 from burstmesh.runtime import Buffer, Identity, LinkHandler, LinkStatistics, Priority
 from burstmesh.testbed.simulator.runtime import Process, World
-from burstmesh.transfer.messages import StagedSums
 
 SWEEP_INTERVAL_S = 1.0
 
@@ -384,14 +383,11 @@ class SimulatedLink:
             try:
                 method(self, *arguments)
             except ProtocolError as error:
-                self._record_protocol_error(error, *arguments)
+                self._record_protocol_error(error, *arguments[1:])
                 self.abort(f"protocol error: {error}")
 
-    def _record_protocol_error(
-        self, error: ProtocolError, message: Any = None, payload: Buffer = b""
-    ) -> None:
-        staged_sizes = message.sizes if isinstance(message, StagedSums) else ()
-        if any(p == payload or len(p) in staged_sizes for p in self._network.corrupt_payloads):
+    def _record_protocol_error(self, error: ProtocolError, payload: Buffer = b"") -> None:
+        if any(corrupt == payload for corrupt in self._network.corrupt_payloads):
             self._world.record_event("corrupt_payload_rejection", error)
             return
         self._world.record_event("protocol_error", error)

@@ -16,7 +16,6 @@ from burstmesh.transfer.messages import (
     POOL_PROTOCOL,
     DesiredState,
     Offer,
-    StagedSums,
     Sum,
     WeightRequest,
     Weights,
@@ -84,7 +83,7 @@ class WorkerFaultInjector(FaultInjector):
                 self._network.corrupt_payloads.add(bytes(packed))
             return bool(sums)
 
-        self._arm_on_message(Offer | Sum | StagedSums | DesiredState, corrupt_sum)
+        self._arm_on_message(Offer | Sum | DesiredState, corrupt_sum)
 
     def inject_worker_termination(self) -> None:
         for worker in self._list_workers()[:1]:
@@ -140,7 +139,7 @@ class WorkerFaultInjector(FaultInjector):
         self._set_disorder(POOL_PROTOCOL.name, loss=0.0)
 
     def inject_reducer_fault(self) -> None:
-        self._arm_action("reducer_fault", Sum | StagedSums)
+        self._arm_action("reducer_fault", Sum)
 
     def inject_relay_fault(self) -> None:
         self._arm_action("relay_fault", WeightRequest)

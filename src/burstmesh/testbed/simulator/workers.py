@@ -17,7 +17,7 @@ from burstmesh.pool.pool import PeerCompute
 from burstmesh.pool.scheduling.threads import get_speedup
 from burstmesh.runtime import Buffer, Identity, Link
 from burstmesh.testbed.simulator.engine import FakeCompute, FakeModel, compute_canary
-from burstmesh.testbed.simulator.machine import Machine, SimulatedMemory
+from burstmesh.testbed.simulator.machine import Machine, MachineFile, SimulatedMemory
 from burstmesh.testbed.simulator.network import SimulatedHost
 from burstmesh.testbed.simulator.runtime import Process, ViolationError
 from burstmesh.training.codec import get_max_ordinary_bytes
@@ -147,7 +147,7 @@ class SimulatedLauncher:
             report = partial(listener.handle_worker_exit, worker.worker_id, WorkerExit(kind))
             process.call_later(self._world.draw_duration(1e-4, 0.05), report)
         elif machine in self.machines:
-            self._launch_worker(None, machine, worker.cached_stripe)
+            self._launch_worker(None, machine, worker.cached_stripe, worker.total_location)
         elif worker.is_standalone:
             self._launch_worker(None, self._create_machine())
 
@@ -170,17 +170,24 @@ class SimulatedLauncher:
         self.machines.append(machine := self._create_machine())
         counts = self.profile.version_counts if self.profile.has_host_aggregators else (0,)
         for _ in range(counts[(len(self.machines) - 1) % len(counts)]):
-            self._launch_worker(None, machine)
+            location = f"totals-{machine.name}-{len(machine.files)}"
+            machine.files[location] = MachineFile()
+            self._launch_worker(None, machine, total_location=location)
             for index in range(self.profile.cache_count):
                 self._launch_worker(None, machine, Stripe(index, self.profile.cache_count))
         return machine
 
     def _launch_worker(
-        self, worker_id: str | None, machine: Machine, cached_stripe: Stripe | None = None
+        self,
+        worker_id: str | None,
+        machine: Machine,
+        cached_stripe: Stripe | None = None,
+        total_location: str = "",
     ) -> None:
         """An aggregator has no id from the pool."""
         worker, world = SimulatedWorker(self, worker_id, machine), self._world
         self.workers[worker.worker_id], worker.cached_stripe = worker, cached_stripe
+        worker.total_location = total_location
         delay_s = self.profile.launch_s * world.random.lognormvariate(0, 0.5)
         start = partial(worker.stop, "refused") if self.refuses_launches else worker.start
         worker.process.call_later(delay_s * (10 if world.draw_boolean(0.05) else 1), start)
@@ -200,6 +207,7 @@ class SimulatedWorker:
         self.is_standalone = self.is_aggregator and machine not in launcher.machines
         self.machine = machine
         self.cached_stripe: Stripe | None = None
+        self.total_location = ""
         self.process = Process(world, name, profile.job_duration_s)
         identity = Identity("worker", name)
         bytes_per_s = profile.bytes_per_s * (16 if self.is_standalone else 1)
@@ -286,6 +294,7 @@ class SimulatedWorker:
             is_replaceable=self.is_aggregator,
             cached_stripe=self.cached_stripe,
             maps_caches=bool(self._launcher.profile.cache_count),
+            total_location=self.total_location,
         )
 
     def _get_slowdown(self) -> float:
