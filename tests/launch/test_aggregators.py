@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.sizes import parse_size
 from burstmesh.errors import InputError
+from burstmesh.launch import cgroups
 from burstmesh.launch.caps import select_enforcement
 from burstmesh.local.processes import get_process_state
 from tests.support.meshes import wait_until
@@ -130,17 +132,55 @@ def test_standalone_aggregator_survives_faults(pool):
     assert pool.get_status().topology == "direct"
 
 
-def test_steps_equal_the_reference_although_running_totals_are_lost(tmp_path):
+def read_cgroup_value(pid, *names):
+    """Return the first of the files `names` that the memory cgroup of process `pid` has."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cgroups, "PROCESS_DIRECTORY", Path(f"/proc/{pid}"))
+        directories = cgroups._find_own_directories()
+    paths = [directories.get("memory", directories.get("")) / name for name in names]
+    return int(next(path for path in paths if path.exists()).read_text())
+
+
+@pytest.mark.parametrize("enforcement", ["cgroup", "rlimit", "address-space"])
+def test_no_total_is_lost_with_its_aggregator(tmp_path, enforcement):
+    try:
+        select_enforcement(LauncherConfig(enforcement=enforcement))
+    except InputError as error:
+        pytest.skip(str(error))
     run_path = write_run(tmp_path, steps=100_000, batch={"sequences": 1024})
-    with run_external_pool(run_path) as pool:
+    with run_external_pool(run_path, enforcement) as pool:
         pilot = pool.start_pilot("worker", "--workers", 4)
 
-        def kill_aggregator_until_a_total_is_lost():
-            flush_count = pool.get_status().counters.get("totals_flushed", 0)
-            wait_until(lambda: pool.get_status().counters.get("totals_flushed", 0) > flush_count)
-            pool.wait_for_steps(1)
-            send_signal(pilot.list_ready_pids(AGGREGATOR_PREFIX), signal.SIGKILL)
-            pool.wait_for_steps(1)
-            return pool.get_status().counters.get("total_lost")
+        def get_count(name):
+            return pool.get_status().counters.get(name, 0)
 
-        wait_until(kill_aggregator_until_a_total_is_lost)
+        def get_aggregator_pid():
+            wait_until(lambda: pilot.list_ready_pids(AGGREGATOR_PREFIX))
+            return pilot.list_ready_pids(AGGREGATOR_PREFIX)[0]
+
+        def signal_sender(signal_number):
+            """Return whether the aggregator was a flushed total's sender at the time."""
+            pid, replaced_count = get_aggregator_pid(), get_count("sender_replaced")
+            flush_count = get_count("totals_flushed")
+            wait_until(lambda: get_count("totals_flushed") > flush_count)
+            try:
+                os.kill(pid, signal_number)
+                pool.wait_for_steps(2)
+            finally:
+                send_signal([pid] * (signal_number == signal.SIGSTOP), signal.SIGCONT)
+            return get_count("sender_replaced") > replaced_count
+
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            wait_until(partial(signal_sender, signal_number))
+        assert not get_count("total_lost")
+        (path,) = [
+            path
+            for path in Path(f"/proc/{pilot.process.pid}/fd").iterdir()
+            if "memfd:totals-" in str(path.resolve())
+        ]
+        segment_bytes = 512 * path.stat().st_blocks
+        assert segment_bytes >= path.stat().st_size > 0
+        if enforcement == "cgroup":
+            names = ("memory.max", "memory.limit_in_bytes")
+            cap_bytes = read_cgroup_value(get_aggregator_pid(), *names)
+            assert cap_bytes + segment_bytes == parse_size(WORKER_MEMORY)

@@ -252,7 +252,10 @@ def test_a_delay_of_all_hosts_costs_no_total_and_no_attempt(shard_count, cap_byt
     profile = {"workers_per_machine": 2, "core_count": 2, "has_host_aggregators": True}
     simulated = SimulatedPool(shard_count, workers=12, profile=profile, cap_bytes=cap_bytes)
     simulated.start_step()
-    simulated.wait_until(lambda: len(list_totals(simulated)) == total_count)
+    totals = simulated.pool.step.groups.list_totals
+    simulated.wait_until(
+        lambda: sum(bool(t.finished_shard_count or not t.is_open) for t in totals()) >= total_count
+    )
     for index, machine in enumerate(simulated.launcher.machines):
         for worker in (w for w in simulated.launcher.workers.values() if w.machine is machine):
             worker.process.pause()

@@ -6,11 +6,12 @@ import pytest
 
 from burstmesh.pool.weights.publisher import WeightPublisher
 from burstmesh.testbed.simulator.host_check import check_host
+from burstmesh.testbed.simulator.machine import SimulatedFile
 from burstmesh.testbed.simulator.runtime import ViolationError
-from burstmesh.training import partial
 from burstmesh.training.shards import ShardSet
-from burstmesh.transfer import reducer
+from burstmesh.transfer.host_total import HostTotal
 from burstmesh.transfer.weight_segments import WeightSegments
+from tests.pool.test_running_totals import create_pool, wait_for_partly_added_task
 from tests.simulator.test_planted_bugs import wrap_method
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
@@ -32,17 +33,24 @@ def identify_claims_by_generation(monkeypatch):
 
 
 def add_retried_shards_twice(monkeypatch):
-    def create_input(original, self, node, spec):
-        source = original(self, node, spec)
-        source.pending, source.received = spec.chunks.mask & ~node.completed, 0
-        return source
+    def add_sum(original, total, addend):
+        with monkeypatch.context() as patch:
+            patch.setattr(ShardSet, "__and__", lambda *_: ShardSet())
+            return original(total, addend)
 
-    def merge_shards(shard_sets):
-        return ShardSet.from_indices(shard for shards in shard_sets for shard in shards)
+    wrap_method(monkeypatch, HostTotal, "add_sum", add_sum)
 
-    wrap_method(monkeypatch, reducer.Reducer, "_create_input", create_input)
-    for module in (partial, reducer):
-        monkeypatch.setattr(module, "merge_shards", merge_shards)
+
+def publish_without_comparing(monkeypatch):
+    def replace_entry(original, total, gradient_index, _, start, length):
+        return original(total, gradient_index, total._load_entry(gradient_index), start, length)
+
+    wrap_method(monkeypatch, HostTotal, "_replace_entry", replace_entry)
+
+
+def write_without_a_lock(monkeypatch):
+    monkeypatch.setattr(SimulatedFile, "try_lock_range", lambda *_: True)
+    monkeypatch.setattr(SimulatedFile, "unlock_range", lambda *_: None)
 
 
 def test_model_check_finds_no_violation():
@@ -56,7 +64,9 @@ def test_model_check_finds_no_violation():
     [
         (overwrite_mapped_segments, "maps the weights of"),
         (identify_claims_by_generation, "maps the weights of"),
-        (add_retried_shards_twice, "[2, 1] times"),
+        (add_retried_shards_twice, "has [0, 0, 2]"),
+        (publish_without_comparing, "total 0 has"),
+        (write_without_a_lock, "CorruptTotalError"),
     ],
 )
 def test_model_check_finds_the_bug(monkeypatch, plant_bug, violation):
@@ -65,9 +75,23 @@ def test_model_check_finds_the_bug(monkeypatch, plant_bug, violation):
 
 
 @pytest.mark.parametrize("is_planted", [False, True])
-def test_simulator_finds_an_overwritten_segment(monkeypatch, is_planted):
-    """tests/pool/test_running_totals.py plants the other bug in the simulator."""
+def test_simulator_finds_a_retried_shard_that_is_added_twice(monkeypatch, is_planted):
+    simulated = create_pool(3)
+    if is_planted:
+        add_retried_shards_twice(monkeypatch)
+    simulated.start_step()
+    task = wait_for_partly_added_task(simulated, is_open=True)
+    worker = simulated.get_worker(task.role.worker)
+    (source,) = worker.session.worker.outbox.sources.values()
+    simulated.wait_until(lambda: source.released & task.needed)  # The peer does not know of it.
+    worker.stop("killed")
+    expected = pytest.raises(ViolationError, match=r"gradient chunk \d+ is wrong")
+    with expected if is_planted else nullcontext():
+        simulated.finish_step()
 
+
+@pytest.mark.parametrize("is_planted", [False, True])
+def test_simulator_finds_an_overwritten_segment(monkeypatch, is_planted):
     def open_generation(original, publisher, generation):
         publisher.close_generation(generation - 1)
         return original(publisher, generation)

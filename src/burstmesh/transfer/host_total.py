@@ -50,8 +50,8 @@ _HEADER = struct.Struct("<IQIIII?")
 """The CRC of the other fields and of the shards and terms that follow; the claim number; the
 gradient index; the sizes of the shards, the terms and the values; `is_unverified`."""
 _ALIGNMENT = 8
-_TYPICAL_HEADER_BYTES, _MAX_HEADER_BYTES = 256, 16 << 10
-"""The headers and the tables are not in `TotalSegmentSpec`. They take under 1 MB at 1B values."""
+_FIRST_HEADER_BYTES, _TYPICAL_HEADER_BYTES, _MAX_HEADER_BYTES = 128, 768, 16 << 10
+"""With 1 term, with 20, and with 500. `TotalSegmentSpec` omits the headers and the tables."""
 FIRST_SUM_SHARE = 0.8
 """The first sums of chunks may fill this part of the segment. The rest lets the others grow."""
 
@@ -73,6 +73,7 @@ class _Geometry(NamedTuple):
 
     word_count: int
     unit_bytes: int
+    first_sum_units: int
     shared_units: int
     slot_units: int
 
@@ -92,7 +93,9 @@ def _get_geometry(segment: TotalSegmentSpec, chunk_count: int) -> _Geometry:
     data_bytes = shared_bytes + 2 * TOTAL_TABLE_COUNT * slot_bytes
     unit_bytes = _ALIGNMENT * (1 + data_bytes // _MAX_UNITS // _ALIGNMENT)
     word_count = _FIRST_ENTRY_WORD + TOTAL_TABLE_COUNT * chunk_count
-    return _Geometry(word_count, unit_bytes, shared_bytes // unit_bytes, slot_bytes // unit_bytes)
+    first_bytes = int(FIRST_SUM_SHARE * segment.shared_bytes) + chunk_count * _FIRST_HEADER_BYTES
+    sizes = (first_bytes, shared_bytes, slot_bytes)
+    return _Geometry(word_count, unit_bytes, *(size // unit_bytes for size in sizes))
 
 
 def allocate_segment(file: SharedFile, segment: TotalSegmentSpec, chunk_count: int) -> int:
@@ -281,7 +284,7 @@ class HostTotal:
         starts, stops = _split_entries(np.sort(entries := self._copy_entries()))
         gap_starts = np.concatenate(([0], stops))
         gaps = np.minimum(np.concatenate((starts, [shared_units])), shared_units) - gap_starts
-        if not is_first or (stops - starts).sum() + length <= FIRST_SUM_SHARE * shared_units:
+        if not is_first or (stops - starts).sum() + length <= self._geometry.first_sum_units:
             (fitting,) = (gaps >= length).nonzero()
             for index in fitting[gaps[fitting].argsort(kind="stable")]:
                 first = int(gap_starts[index])

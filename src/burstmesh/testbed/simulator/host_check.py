@@ -200,9 +200,9 @@ class _Program(NamedTuple):
 
 _PROGRAM_PAIRS = (
     (_Program(1, 0, 1), _Program(1, 1, 2)),
-    (_Program(1, 0, 1), _Program(1, 0, 2)),  # A retry beside the earlier attempt.
+    (_Program(1, 0, 1), _Program(1, 0, 1)),  # A retry beside the earlier attempt.
     (_Program(1, None, 1), _Program(1, 1, 2)),
-    (_Program(1, 0, 2), _Program(2, 1, 1)),  # A worker of an earlier total.
+    (_Program(1, 0, 1), _Program(2, 1, 1)),  # A worker of an earlier total.
 )
 
 
@@ -227,7 +227,10 @@ class _TotalModel:
     def list_moves(self) -> _Moves:
         for index, program in enumerate(self._programs):
             if call := self._find_next_call(program, self._results[index]):
-                yield f"{program} calls {call.args[0]}", partial(self._run_call, index, *call.args)
+                yield (
+                    f"process {index} calls {call.args[0]}",
+                    partial(self._run_call, index, *call.args),
+                )
 
     def get_state(self) -> Hashable:
         return self._programs, tuple(self._results), hash(bytes(self._file.data))
@@ -248,17 +251,27 @@ class _TotalModel:
 
 def check_host() -> CheckResult:
     find_next_call = cache(_Program.find_next_call)
-    models: list[Callable[[], _Model]] = [_SegmentModel]
-    models += [partial(_TotalModel, programs, find_next_call) for programs in _PROGRAM_PAIRS]
-    schedules, states = [(model, list[str]()) for model in models], set[Hashable]()
-    for create_model, labels in schedules:
-        model = create_model()
+    models: list[Callable[[], _Model]] = [
+        *(partial(_TotalModel, programs, find_next_call) for programs in _PROGRAM_PAIRS),
+        _SegmentModel,
+    ]
+    states = set[Hashable]()
+    counterexamples = (_search_model(create_model, states) for create_model in models)
+    counterexample = next(filter(None, counterexamples), None)
+    return CheckResult(len(states), counterexample, 0)
+
+
+def _search_model(create_model: Callable[[], _Model], states: set[Hashable]) -> list[str] | None:
+    schedules = [list[str]()]
+    for labels in schedules:
         try:
+            model = create_model()
             for label in labels:
                 dict(model.list_moves())[label]()
+            moves = [label for label, _ in model.list_moves()]
         except (ViolationError, CorruptTotalError) as error:
-            return CheckResult(len(states), [*labels, f"{type(error).__name__}: {error}"], 0)
+            return [*labels, f"{type(error).__name__}: {error}"]
         if (state := model.get_state()) not in states:
             states.add(state)
-            schedules += [(create_model, [*labels, label]) for label, _ in model.list_moves()]
-    return CheckResult(len(states), None, 0)
+            schedules += [[*labels, label] for label in moves]
+    return None
