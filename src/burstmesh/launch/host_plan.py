@@ -5,7 +5,7 @@ import msgspec
 from burstmesh.config.run import RunConfig
 from burstmesh.model.layout import Layout
 from burstmesh.model.weights import get_largest_stage_bytes, get_weight_bytes
-from burstmesh.transfer.budget import TOTAL_BYTES_PER_VALUE, MemoryPlan
+from burstmesh.transfer.budget import MemoryPlan
 from burstmesh.transfer.messages import Stripe
 from burstmesh.worker.cache_plans import count_caches, plan_cache
 from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
@@ -13,6 +13,8 @@ from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
 PILOT_BYTES = 100 << 20
 _LOOKAHEAD_STEPS = 4
 """A process starts this many steps before an amendment needs it."""
+_TOTAL_BYTES_PER_VALUE = 3.5
+"""The budget for a host's total of a clipped gradient, with its addends and the stripes."""
 
 
 class HostOption(msgspec.Struct, frozen=True):
@@ -49,7 +51,7 @@ def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan
     cache_count, mapped_bytes = count_caches(plan, sizes), plan.weight_bytes
     if plan.keeps_weights:
         sum_capacity = plan.convert_for_aggregator().get_sum_capacity(True)
-        is_useful = sum_capacity < TOTAL_BYTES_PER_VALUE * layout.size
+        is_useful = sum_capacity < _TOTAL_BYTES_PER_VALUE * layout.size
         cache_count = int(is_useful and plan_cache(plan, sizes, Stripe(0, 1)) is not None)
     else:
         mapped_bytes = get_largest_stage_bytes(layout, run.precision)

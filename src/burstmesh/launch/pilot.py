@@ -259,7 +259,8 @@ class Pilot:
                 had_caches, previous_roles = self._has_caches(), self._planned_roles
                 await self._adopt_plan(plan)
                 self._has_host_plan.set()
-                self._plan_count += plan != previous_plan or had_caches != self._has_caches()
+                is_new = previous_plan not in (None, plan) or had_caches != self._has_caches()
+                self._plan_count += is_new
                 counts = Counter(self._planned_roles)
                 counts[AGGREGATOR_ROLE] -= settings.has_aggregator
                 # The processes of a second version stay, since an open step may use them, unless

@@ -9,8 +9,7 @@ import msgspec
 
 TOTAL_TABLE_COUNT = 2
 """The totals that one segment holds at once: one may open while another is being sent."""
-TOTAL_BYTES_PER_VALUE = 3.5
-"""The budget for a host's total of a clipped gradient, with its addends and the stripes."""
+_MAX_TOTAL_BYTES_PER_VALUE = 4
 _MIN_AGGREGATOR_NODES = 4
 
 
@@ -109,14 +108,14 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Return the plan of an aggregator with a segment of totals, if it has the memory.
 
         Each table has a node's reserve, from the spare nodes or else from the boundaries' budget.
-        A fifth of the sums' budget remains for the nodes.
+        An eighth of the sums' budget remains for the nodes.
         """
         spare_count = min(TOTAL_TABLE_COUNT, max(0, self.max_nodes - _MIN_AGGREGATOR_NODES))
         lacking_bytes = (TOTAL_TABLE_COUNT - spare_count) * self.node_bytes
         if lacking_bytes > self.checkpoint_bytes:
             return self
-        max_bytes = min(self.sum_bytes, 4 * self.get_sum_capacity(True) // 5)
-        shared_bytes = min(max_bytes, int(TOTAL_BYTES_PER_VALUE * value_count))
+        max_bytes = min(self.sum_bytes, 7 * self.get_sum_capacity(True) // 8)
+        shared_bytes = min(max_bytes, _MAX_TOTAL_BYTES_PER_VALUE * value_count)
         return msgspec.structs.replace(
             self,
             max_nodes=self.max_nodes - spare_count,

@@ -36,7 +36,7 @@ from burstmesh.training.shards import ShardSet, iterate_bits
 from burstmesh.transfer.budget import TOTAL_TABLE_COUNT
 from burstmesh.transfer.messages import TotalSegmentSpec, TotalSpec
 from burstmesh.transfer.shared_memory import SharedFile
-from burstmesh.transfer.sums import SummarizedPartial, merge_sums
+from burstmesh.transfer.sums import SummarizedPartial, add_sums
 
 EPOCH_SHIFT = 36
 """A claim number is an epoch, followed by this many bits of the total's id."""
@@ -160,14 +160,17 @@ class HostTotal:
         return bool(np.delete(is_held, self._table_index).any())
 
     def add_sum(self, addend: SummarizedPartial) -> bool:
-        """Add `addend` unless the total has one of its shards. Return False if it lacks memory."""
+        """Add `addend` unless the total has one of its shards. Return False if it lacks memory.
+
+        The checksum is linear, so `read_sum` checks all additions at once.
+        """
         gradient_index, outcome = addend.partial.gradient_index, _Outcome.CONFLICT
         while outcome is _Outcome.CONFLICT:
             entry, held = self._read_chunk(gradient_index, has_values=True)
             if self._is_released(entry) or (held and held.partial.shards & addend.partial.shards):
                 return True
             size = self._chunks[gradient_index].size
-            if not (total := merge_sums([held, addend] if held else [addend], size)):
+            if not (total := add_sums([held, addend] if held else [addend], size)):
                 raise CorruptTotalError(gradient_index)
             outcome = self._publish_sum(total, entry, is_first=not held)
         return outcome is _Outcome.PUBLISHED

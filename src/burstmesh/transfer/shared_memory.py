@@ -62,7 +62,7 @@ class SharedFile(Protocol):
     def get_size(self) -> int: ...
 
     def allocate_pages(self, byte_count: int) -> bool:
-        """Charge the missing pages to this process. Return False if the system cannot."""
+        """Count them against this process's cap while it has the file. Return False on failure."""
 
     def map_words(self, word_count: int) -> None:
         """Map the start of the file."""
@@ -140,6 +140,7 @@ class LinuxSharedFile:
     def allocate_pages(self, byte_count: int) -> bool:
         try:
             os.posix_fallocate(self._descriptor, 0, byte_count)
+            self._reservation = mmap.mmap(self._descriptor, byte_count)  # For RLIMIT_AS.
         except OSError:  # RLIMIT_FSIZE applies to anonymous files too.
             return False
         return True

@@ -76,12 +76,17 @@ def add_term_checksums(terms: bytes) -> int:
     )
 
 
-def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
-    """Return the sum of `addends`, or None if an addend or the addition is corrupt."""
+def add_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
+    """Return the sum of `addends` without checking it, or None if an addend is malformed."""
     try:
         partial = merge_partials([addend.partial for addend in addends], size)
     except ProtocolError:
         return None
     terms = b"".join(addend.terms for addend in addends)
-    total = SummarizedPartial(partial, terms, any(addend.is_unverified for addend in addends))
-    return total if total.is_intact(size) else None
+    return SummarizedPartial(partial, terms, any(addend.is_unverified for addend in addends))
+
+
+def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
+    """Return the sum of `addends`, or None if an addend or the addition is corrupt."""
+    total = add_sums(addends, size)
+    return total if total and total.is_intact(size) else None

@@ -5,7 +5,14 @@ from typing import Any, TypeAlias
 
 from burstmesh.net.frames import WireProtocol
 from burstmesh.runtime import Buffer, Link, Runtime
-from burstmesh.transfer.messages import Registration, Rejection, Setup, create_session_protocol
+from burstmesh.transfer.host_total import allocate_segment
+from burstmesh.transfer.messages import (
+    Registration,
+    Rejection,
+    Setup,
+    TotalSegmentSpec,
+    create_session_protocol,
+)
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
@@ -87,7 +94,14 @@ class WorkerSession:
 
     def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore, int]:
         resources = self._load_engine(setup)
-        total_epoch = resources.allocate_totals(setup, self._total_location)
+        total_epoch, location, plan = 0, self._total_location, setup.plan
+        self._total_file = resources.shared_memory.open_file(location) if plan.total_bytes else None
+        if self._total_file:
+            segment, chunks = (
+                TotalSegmentSpec.from_plan(location, plan),
+                resources.layout.gradient_chunks,
+            )
+            total_epoch = allocate_segment(self._total_file, segment, len(chunks))
         return resources, resources.create_store(setup), total_epoch
 
     def _start_worker(

@@ -19,8 +19,7 @@ from burstmesh.transfer.budget import SumBudget
 from burstmesh.transfer.checkpoint_store import CheckpointStore
 from burstmesh.transfer.connections import Connections
 from burstmesh.transfer.deferred import DeferredCall
-from burstmesh.transfer.host_total import allocate_segment
-from burstmesh.transfer.messages import DesiredState, Report, Setup, TotalSegmentSpec
+from burstmesh.transfer.messages import DesiredState, Report, Setup
 from burstmesh.transfer.outbox import Outbox, RetainedSum
 from burstmesh.transfer.reducer import Reducer
 from burstmesh.transfer.shared_memory import Segment, SharedMemory
@@ -64,13 +63,6 @@ class WorkerResources:
         if self.kept_segment and setup.weight_digests:
             store.adopt_segment(self.kept_segment, setup.weight_digests)
         return store
-
-    def allocate_totals(self, setup: Setup, location: str) -> int:
-        """Return `Report.total_epoch`. Call it off the event thread."""
-        if not (setup.plan.total_bytes and (file := self.shared_memory.open_file(location))):
-            return 0
-        segment = TotalSegmentSpec.from_plan(location, setup.plan)
-        return allocate_segment(file, segment, len(self.layout.gradient_chunks))
 
 
 class WorkerStateMachine:

@@ -102,7 +102,7 @@ class TotalPolicy:
     def update_senders(self, nodes: Collection[Node]) -> None:
         """Give each total a sender and its inlets, or else mark it as lost."""
         node_counts = Counter(role.worker for node in nodes for role in node.list_roles())
-        now, estimator, topology = self._context.get_time(), self._estimator, self._topology
+        now, topology = self._context.get_time(), self._topology
         for total in (node for node in nodes if isinstance(node, Total) and not node.is_lost):
             sender = self._choose_sender(total, node_counts)
             if sender and sender is not (total.role and total.role.worker):
@@ -114,7 +114,7 @@ class TotalPolicy:
                 node_counts[sender] += 1
             elif total.role and not topology.is_member(total.role.worker):
                 total.role = None
-            if total.role and estimator.get_delay_s(total.role.worker) <= estimator.timeout_s:
+            if total.role and self._is_responsive(total.role.worker):
                 total.served_at = now
             elif now - total.served_at > self._get_sender_timeout_s(total):
                 total.is_lost = True
@@ -169,10 +169,13 @@ class TotalPolicy:
 
     def _get_sender_timeout_s(self, total: Total) -> float:
         """A host's other processes may all be in the other step while its aggregator restarts."""
-        estimator, workers = self._estimator, self._topology.list_workers(total.domain)
-        is_live = any(estimator.get_delay_s(worker) <= estimator.timeout_s for worker in workers)
+        workers = self._topology.list_workers(total.domain)
+        is_live = any(map(self._is_responsive, workers))
         timeout_count = _LIVE_HOST_TIMEOUTS if is_live else _SILENT_HOST_TIMEOUTS
-        return timeout_count * estimator.timeout_s if workers else -1.0
+        return timeout_count * self._estimator.timeout_s if workers else -1.0
+
+    def _is_responsive(self, worker: Worker) -> bool:
+        return self._estimator.get_delay_s(worker) <= self._estimator.timeout_s
 
     def _choose_sender(self, total: Total, node_counts: Counter[Worker]) -> Worker | None:
         """A sender that has begun keeps the role. Another would repeat its verification."""
@@ -189,6 +192,7 @@ class TotalPolicy:
         return max(
             filter(None, (current, *others)),
             key=lambda worker: (
+                self._is_responsive(worker),
                 not expected or self._get_weight_location(worker) == expected,
                 worker in topology.servers,
                 has_begun and worker is current,
