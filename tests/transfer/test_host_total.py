@@ -93,6 +93,7 @@ def add_until_signal(total, addend, instruction_count, signal_number):
         if frame.f_code.co_filename in paths and frame.f_code.co_name in names:
             frame.f_trace_opcodes = True
             return trace_instruction
+        return None
 
     sys._getframe().f_trace_opcodes = True  # Python 3.12 needs that before `settrace`.
     sys.settrace(trace_call)
@@ -141,7 +142,7 @@ def test_concurrent_writers_and_their_duplicates_add_each_shard_once():
 def test_the_earliest_chunk_fits_in_a_full_segment_at_any_size():
     total = Host(shared_bytes=0).open_total()
     indices = range(len(CHUNKS))
-    assert not all([total.add_sum(create_addend(0, index, bits=55)) for index in indices[::-1]])
+    assert sum(total.add_sum(create_addend(0, i, bits=55)) for i in indices[::-1]) < len(indices)
     for index in indices:
         assert all(total.add_sum(create_addend(shard, index, bits=55)) for shard in range(4))
         assert len(total.read_sum(index).partial.shards) == 4
