@@ -33,12 +33,12 @@ def identify_claims_by_generation(monkeypatch):
 
 
 def add_retried_shards_twice(monkeypatch):
-    def add_sum(original, total, addend):
+    def add_sums(original, total, addends):
         with monkeypatch.context() as patch:
             patch.setattr(ShardSet, "__and__", lambda *_: ShardSet())
-            return original(total, addend)
+            return original(total, addends)
 
-    wrap_method(monkeypatch, HostTotal, "add_sum", add_sum)
+    wrap_method(monkeypatch, HostTotal, "add_sums", add_sums)
 
 
 def publish_without_comparing(monkeypatch):
@@ -64,9 +64,9 @@ def test_model_check_finds_no_violation():
     [
         (overwrite_mapped_segments, "maps the weights of"),
         (identify_claims_by_generation, "maps the weights of"),
-        (add_retried_shards_twice, "has [0, 0, 2]"),
+        (add_retried_shards_twice, "has [0, 1, 1, 2]"),
         (publish_without_comparing, "total 0 has"),
-        (write_without_a_lock, "CorruptTotalError"),
+        (write_without_a_lock, "total 0 has"),
     ],
 )
 def test_model_check_finds_the_bug(monkeypatch, plant_bug, violation):

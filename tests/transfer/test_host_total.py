@@ -61,6 +61,10 @@ def create_addend(shard, gradient_index, bits=12):
     return SummarizedPartial(Partial(STEP_ID, gradient_index, ShardSet(1 << shard), packed), term)
 
 
+def add_sum(total, addend):
+    return total.add_sums([addend])
+
+
 def read_checked_shards(total, gradient_index):
     held = total.read_sum(gradient_index).partial
     expected = sum(compute_values(shard, gradient_index) for shard in held.shards)
@@ -89,7 +93,7 @@ def add_until_signal(total, addend, instruction_count, signal_number):
         return trace_instruction
 
     def trace_call(frame, *_):
-        names = ("_publish_sum", "_replace_entry", "write_parts", "unlock_range")
+        names = ("_add_sum", "_try_lock_units", "_replace_entry", "write_parts", "_unlock_units")
         if frame.f_code.co_filename in paths and frame.f_code.co_name in names:
             frame.f_trace_opcodes = True
             return trace_instruction
@@ -97,7 +101,7 @@ def add_until_signal(total, addend, instruction_count, signal_number):
 
     sys._getframe().f_trace_opcodes = True  # Python 3.12 needs that before `settrace`.
     sys.settrace(trace_call)
-    assert total.add_sum(addend)
+    assert add_sum(total, addend)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -106,7 +110,7 @@ def test_a_signal_at_each_instruction_of_the_publication_changes_no_sum(signal_n
     for count in itertools.count():
         claims = (count + 1, 0)
         total = host.open_total(claims)
-        assert total.add_sum(addends[0])
+        assert add_sum(total, addends[0])
         pid = start_child(
             lambda: add_until_signal(host.open_total(claims), addends[1], count, signal_number)  # noqa: B023
         )
@@ -115,8 +119,8 @@ def test_a_signal_at_each_instruction_of_the_publication_changes_no_sum(signal_n
             break
         try:
             outcomes.add(tuple(read_checked_shards(total, 0)))
-            assert total.add_sum(addends[2]) and total.add_sum(addends[1])
-            assert total.add_sum(create_addend(0, 1))  # It takes a freed extent.
+            assert add_sum(total, addends[2]) and add_sum(total, addends[1])
+            assert add_sum(total, create_addend(0, 1))  # It takes a freed extent.
         finally:
             if signal_number == signal.SIGSTOP:
                 os.kill(pid, signal.SIGCONT)
@@ -130,8 +134,9 @@ def test_concurrent_writers_and_their_duplicates_add_each_shard_once():
 
     def add_shards(first):
         total = host.open_total()
-        for shard, index in itertools.product(range(first, shard_count, 2), range(len(CHUNKS))):
-            assert total.add_sum(create_addend(shard, index))
+        for shard in range(first, shard_count, 2):
+            addends = [create_addend(shard, chunk.index) for chunk in CHUNKS]
+            assert total.add_sums(addends) == len(CHUNKS)
 
     pids = [start_child(lambda first=first: add_shards(first)) for first in (0, 1, 0, 1)]
     assert [os.waitpid(pid, 0)[1] for pid in pids] == [0] * 4
@@ -142,22 +147,22 @@ def test_concurrent_writers_and_their_duplicates_add_each_shard_once():
 def test_the_earliest_chunk_fits_in_a_full_segment_at_any_size():
     total = Host(shared_bytes=0).open_total()
     indices = range(len(CHUNKS))
-    assert sum(total.add_sum(create_addend(0, i, bits=55)) for i in indices[::-1]) < len(indices)
+    assert sum(add_sum(total, create_addend(0, i, bits=55)) for i in indices[::-1]) < len(indices)
     for index in indices:
-        assert all(total.add_sum(create_addend(shard, index, bits=55)) for shard in range(4))
+        assert all(add_sum(total, create_addend(shard, index, bits=55)) for shard in range(4))
         assert len(total.read_sum(index).partial.shards) == 4
         total.release_chunks(1 << index)
-        assert total.add_sum(create_addend(5, index)) and total.read_sum(index) is None
+        assert add_sum(total, create_addend(5, index)) and total.read_sum(index) is None
 
 
 def test_a_later_claim_voids_only_its_own_table():
     host = Host()
     first, second = host.open_total((1, 2), 0), host.open_total((1, 2), 1)
-    assert first.add_sum(create_addend(0, 0)) and second.add_sum(create_addend(1, 0))
+    assert add_sum(first, create_addend(0, 0)) and add_sum(second, create_addend(1, 0))
     later = host.open_total((3, 2), 0)
     for earlier in (first, host.open_total((1, 2), 0)):
         with pytest.raises(LostClaimError):
-            earlier.add_sum(create_addend(2, 0))
+            add_sum(earlier, create_addend(2, 0))
     assert later.read_sum(0) is None and read_checked_shards(second, 0) == [1]
     assert later.has_other_total() and not second.has_other_total()
 
@@ -165,7 +170,7 @@ def test_a_later_claim_voids_only_its_own_table():
 def test_any_changed_byte_of_a_sum_is_detected():
     host = Host()
     total, addend = host.open_total(), create_addend(0, 0)
-    assert total.add_sum(addend)
+    assert add_sum(total, addend)
     data = host.held.read_bytes(0, 1 << 16)
     stop = data.index(addend.partial.packed) + len(addend.partial.packed)
     for offset in range(total._geometry.data_offset, stop):
@@ -179,7 +184,7 @@ def test_a_further_aggregator_keeps_the_sums_and_allocates_nothing():
     host = Host()
     allocated_bytes = measure_allocated_bytes(host.held.location)
     assert allocated_bytes >= host.held.get_size() > host.segment.shared_bytes
-    assert host.open_total().add_sum(create_addend(0, 0))
+    assert add_sum(host.open_total(), create_addend(0, 0))
     gc.collect()  # Only the pilot's descriptor remains.
     assert host.allocate_segment() == 2
     assert read_checked_shards(host.open_total(), 0) == [0]

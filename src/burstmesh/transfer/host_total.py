@@ -6,7 +6,7 @@ sum, writes the result to a free extent, and replaces the entry with one compare
 leaves the old sum or the new one, and no process ever waits for a paused one.
 
 An extent is free if no entry names it and no process has locked it. A writer keeps its lock until
-its entry is published, and the kernel releases it at its death. An extent is reused as soon as its
+its entries are published, and the kernel releases it at its death. An extent is reused as soon as its
 entry changes, so a reader checks the entry again after its copy. Each compare-and-swap is a full
 memory barrier, and orders the copies on any architecture.
 
@@ -22,7 +22,6 @@ pages, so they count against its memory cap and no worker's.
 import struct
 import zlib
 from collections.abc import Iterator, Sequence
-from enum import Enum
 from typing import NamedTuple
 
 import numpy as np
@@ -36,7 +35,7 @@ from burstmesh.training.shards import ShardSet, iterate_bits
 from burstmesh.transfer.budget import TOTAL_TABLE_COUNT
 from burstmesh.transfer.messages import TotalSegmentSpec, TotalSpec
 from burstmesh.transfer.shared_memory import SharedFile
-from burstmesh.transfer.sums import SummarizedPartial, add_sums
+from burstmesh.transfer.sums import SummarizedPartial, merge_unchecked
 
 EPOCH_SHIFT = 36
 """A claim number is an epoch, followed by this many bits of the total's id."""
@@ -52,6 +51,8 @@ gradient index; the sizes of the shards, the terms and the values; `is_unverifie
 _ALIGNMENT = 8
 _FIRST_HEADER_BYTES, _TYPICAL_HEADER_BYTES, _MAX_HEADER_BYTES = 128, 768, 16 << 10
 """With 1 term, with 20, and with 500. `TotalSegmentSpec` omits the headers and the tables."""
+_RUN_SUMS = 16
+"""A writer locks room for up to this many sums at once. Each search costs a third of an addition."""
 FIRST_SUM_SHARE = 0.8
 """The first sums of chunks may fill this part of the segment. The rest lets the others grow."""
 
@@ -62,10 +63,6 @@ class CorruptTotalError(Exception):
 
 class LostClaimError(Exception):
     """A later total has taken the table."""
-
-
-class _Outcome(Enum):
-    PUBLISHED, FULL, CONFLICT = range(3)
 
 
 class _Geometry(NamedTuple):
@@ -123,7 +120,7 @@ def allocate_segment(file: SharedFile, segment: TotalSegmentSpec, chunk_count: i
 class HostTotal:
     """One process's access to one total. Any method may raise the two errors of this module.
 
-    Only one thread of a process may call `add_sum`, since locks don't exclude other threads.
+    Only one thread of a process may call `add_sums`, since locks don't exclude other threads.
     """
 
     def __init__(
@@ -135,6 +132,8 @@ class HostTotal:
         self._table_index = spec.table_index
         self._claim_number = spec.claim_numbers[spec.table_index]
         self._first_index = spec.table_index * len(chunks)
+        self._locked = self._unused = range(0)
+        """The units that `add_sums` has locked, and those that it has not published."""
         self.claim_tables(spec.claim_numbers)
         self._claim_word = self._load_word(_FIRST_CLAIM_WORD + spec.table_index)
 
@@ -159,21 +158,18 @@ class HostTotal:
         is_held = (stops > starts).reshape(TOTAL_TABLE_COUNT, -1).any(axis=1)
         return bool(np.delete(is_held, self._table_index).any())
 
-    def add_sum(self, addend: SummarizedPartial) -> bool:
-        """Add `addend` unless the total has one of its shards. Return False if it lacks memory.
+    def add_sums(self, addends: Sequence[SummarizedPartial]) -> int:
+        """Add each unless the total has one of its shards. Return how many fit in the segment.
 
         The checksum is linear, so `read_sum` checks all additions at once.
         """
-        gradient_index, outcome = addend.partial.gradient_index, _Outcome.CONFLICT
-        while outcome is _Outcome.CONFLICT:
-            entry, held = self._read_chunk(gradient_index, has_values=True)
-            if self._is_released(entry) or (held and held.partial.shards & addend.partial.shards):
-                return True
-            size = self._chunks[gradient_index].size
-            if not (total := add_sums([held, addend] if held else [addend], size)):
-                raise CorruptTotalError(gradient_index)
-            outcome = self._publish_sum(total, entry, is_first=not held)
-        return outcome is _Outcome.PUBLISHED
+        try:
+            for count, addend in enumerate(addends):
+                if not self._add_sum(addend, min(_RUN_SUMS, len(addends) - count)):
+                    return count
+            return len(addends)
+        finally:
+            self._unlock_units()
 
     def read_shards(self, gradient_index: int) -> ShardSet:
         _, held = self._read_chunk(gradient_index, has_values=False)
@@ -259,44 +255,68 @@ class HostTotal:
         body = header[4:] + bytes(-len(header) % _ALIGNMENT)
         return zlib.crc32(body).to_bytes(4, "little") + body
 
-    def _publish_sum(self, total: SummarizedPartial, entry: int, is_first: bool) -> _Outcome:
-        file, unit_bytes = self._file, self._geometry.unit_bytes
-        gradient_index = total.partial.gradient_index
-        parts: list[Buffer] = [self._encode_header(total), total.partial.packed]
-        length = -(-sum(map(len, parts)) // unit_bytes)
-        for start in self._iterate_free_starts(gradient_index, length, is_first):
-            if not file.try_lock_range(offset := self._get_offset(start), length * unit_bytes):
-                continue
-            try:
-                # Another writer may have published the extent before it was locked.
-                starts, stops = _split_entries(self._copy_entries())
-                if ((starts < start + length) & (stops > start)).any():
-                    return _Outcome.CONFLICT
-                file.write_parts(offset, parts)
-                is_published = self._replace_entry(gradient_index, entry, start, length)
-                return _Outcome.PUBLISHED if is_published else _Outcome.CONFLICT
-            finally:
-                file.unlock_range(offset, length * unit_bytes)
-        return _Outcome.FULL
+    def _add_sum(self, addend: SummarizedPartial, sum_count: int) -> bool:
+        gradient_index, unit_bytes = addend.partial.gradient_index, self._geometry.unit_bytes
+        while True:
+            entry, held = self._read_chunk(gradient_index, has_values=True)
+            if self._is_released(entry) or (held and held.partial.shards & addend.partial.shards):
+                return True
+            size = self._chunks[gradient_index].size
+            if not (total := merge_unchecked([held, addend], size) if held else addend):
+                raise CorruptTotalError(gradient_index)
+            parts: list[Buffer] = [self._encode_header(total), total.partial.packed]
+            length = -(-sum(map(len, parts)) // unit_bytes)
+            if len(self._unused) < length:
+                self._unlock_units()
+                candidates = self._iterate_free_units(gradient_index, length, sum_count, not held)
+                if not any(map(self._try_lock_units, candidates)):
+                    return False
+            self._file.write_parts(self._get_offset(self._unused.start), parts)
+            if self._replace_entry(gradient_index, entry, self._unused.start, length):
+                self._unused = self._unused[length:]
+                return True
 
-    def _iterate_free_starts(
-        self, gradient_index: int, length: int, is_first: bool
-    ) -> Iterator[int]:
-        """The smallest gap that fits comes first. The earliest chunk may also use the reserve."""
+    def _try_lock_units(self, units: range) -> bool:
+        byte_count = len(units) * self._geometry.unit_bytes
+        if self._file.try_lock_range(self._get_offset(units.start), byte_count):
+            self._locked = self._unused = units
+            # Another writer may have published some of them before they were locked.
+            starts, stops = _split_entries(self._copy_entries())
+            if ((starts < units.stop) & (stops > units.start)).any():
+                self._unlock_units()
+        return bool(self._locked)
+
+    def _unlock_units(self) -> None:
+        units, self._locked, self._unused = self._locked, range(0), range(0)
+        if units:
+            byte_count = len(units) * self._geometry.unit_bytes
+            self._file.unlock_range(self._get_offset(units.start), byte_count)
+
+    def _iterate_free_units(
+        self, gradient_index: int, length: int, sum_count: int, is_first: bool
+    ) -> Iterator[range]:
+        """Yield room for `sum_count` sums of `length` units, or else for fewer, or else a reserve.
+
+        The smallest gap that fits comes first. Only the earliest chunk may use the reserve.
+        """
         shared_units, slot_units = self._geometry.shared_units, self._geometry.slot_units
         starts, stops = _split_entries(np.sort(entries := self._copy_entries()))
         gap_starts = np.concatenate(([0], stops))
         gaps = np.minimum(np.concatenate((starts, [shared_units])), shared_units) - gap_starts
-        if not is_first or (stops - starts).sum() + length <= self._geometry.first_sum_units:
-            (fitting,) = (gaps >= length).nonzero()
+        allowed_units = self._geometry.first_sum_units - (stops - starts).sum()
+        for run_length in dict.fromkeys([sum_count * length, length]):
+            (fitting,) = (gaps >= run_length).nonzero()
+            if is_first and run_length > allowed_units:
+                continue
             for index in fitting[gaps[fitting].argsort(kind="stable")]:
-                first = int(gap_starts[index])
-                yield from range(first, first + int(gaps[index]) - length + 1, length)
+                gap = range(gap_starts[index], gap_starts[index] + gaps[index])
+                for start in gap[: len(gap) - run_length + 1 : run_length]:
+                    yield range(start, start + run_length)
         earlier = entries[self._first_index :][:gradient_index].tolist()
         if length <= slot_units and all(map(self._is_released, earlier)):
             for slot_index in (2 * self._table_index, 2 * self._table_index + 1):
-                if (start := shared_units + slot_index * slot_units) not in starts:
-                    yield start
+                start = shared_units + slot_index * slot_units
+                yield range(start, start + length)
 
     def _get_offset(self, start: int) -> int:
         return self._geometry.data_offset + start * self._geometry.unit_bytes

@@ -76,7 +76,7 @@ def add_term_checksums(terms: bytes) -> int:
     )
 
 
-def add_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
+def merge_unchecked(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
     """Return the sum of `addends` without checking it, or None if an addend is malformed."""
     try:
         partial = merge_partials([addend.partial for addend in addends], size)
@@ -88,5 +88,5 @@ def add_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedParti
 
 def merge_sums(addends: Sequence[SummarizedPartial], size: int) -> SummarizedPartial | None:
     """Return the sum of `addends`, or None if an addend or the addition is corrupt."""
-    total = add_sums(addends, size)
+    total = merge_unchecked(addends, size)
     return total if total and total.is_intact(size) else None

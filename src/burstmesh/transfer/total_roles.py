@@ -149,14 +149,9 @@ class TotalRoles:
             for i, s in batch.items()
         ]
 
-        def add_batch() -> int:
-            mask = 0
-            while addends and total.add_sum(addends[0]):
-                mask |= 1 << addends.pop(0).partial.gradient_index
-            return mask
-
-        def finish_batch(mask: int) -> None:
-            is_full = mask.bit_count() < len(batch)
+        def finish_batch(added_count: int) -> None:
+            is_full, mask = added_count < len(batch), sum(1 << i for i in list(batch)[:added_count])
+            addends.clear()
             has_filled = is_full and not (access.is_full or total.has_other_total())
             access.is_full |= has_filled
             stream.received |= mask
@@ -174,7 +169,7 @@ class TotalRoles:
         for retained in batch.values():
             retained.reference_count += 1
         self._busy_sources.add(source)
-        self._runtime.submit("reduce", add_batch, finish_batch, fail_batch)
+        self._runtime.submit("reduce", partial(total.add_sums, addends), finish_batch, fail_batch)
 
     def _follow_total(self, node: NodeSpec, access: _Access) -> None:
         """Attempts add their chunks in order, so only the earliest incomplete one is examined."""

@@ -157,12 +157,14 @@ def _open_total(file: SharedFile, claim_number: int) -> HostTotal:
     return HostTotal(file, TotalSpec(0, _SEGMENT, 0, (claim_number,)), _STEP_ID, _CHUNKS)
 
 
-def _add_shard(total: HostTotal, shard: int, gradient_index: int) -> None:
-    size = _CHUNKS[gradient_index].size
-    packed = pack((np.arange(size) == shard).astype(np.int64))
-    term = encode_term(shard, *summarize_packed(packed, size))
-    addend = Partial(_STEP_ID, gradient_index, ShardSet(1 << shard), packed)
-    if not total.add_sum(SummarizedPartial(addend, term)):
+def _add_shard(total: HostTotal, shard: int, chunk_count: int) -> None:
+    addends = []
+    for chunk in _CHUNKS[:chunk_count]:
+        packed = pack((np.arange(chunk.size) == shard).astype(np.int64))
+        term = encode_term(shard, *summarize_packed(packed, chunk.size))
+        addend = Partial(_STEP_ID, chunk.index, ShardSet(1 << shard), packed)
+        addends.append(SummarizedPartial(addend, term))
+    if total.add_sums(addends) < chunk_count:
         raise ViolationError("progress", f"no extent is free for shard {shard}")
 
 
@@ -177,20 +179,21 @@ def _read_shards(total: HostTotal, gradient_index: int) -> list[int]:
 
 
 class _Program(NamedTuple):
-    """Adds `shard` to the first chunks of a total. Without one, it reads them."""
+    """Adds `shard` to the first chunks of a total. Without one, it reads the first."""
 
     claim_number: int
     shard: int | None
-    chunk_count: int
+    chunk_counts: tuple[int, ...]
+    """Of each batch. A later one reuses what an earlier one has freed."""
 
     def find_next_call(self, results: tuple[object, ...]) -> _PendingCall | None:
         try:
             total = _open_total(cast(SharedFile, _ReplayedFile(results)), self.claim_number)
-            for index in range(self.chunk_count):
-                if self.shard is None:
-                    _read_shards(total, index)
-                else:
-                    _add_shard(total, self.shard, index)
+            if self.shard is None:
+                _read_shards(total, 0)
+            else:
+                for chunk_count in self.chunk_counts:
+                    _add_shard(total, self.shard, chunk_count)
         except _PendingCall as call:
             return call
         except LostClaimError:
@@ -199,10 +202,10 @@ class _Program(NamedTuple):
 
 
 _PROGRAM_PAIRS = (
-    (_Program(1, 0, 1), _Program(1, 1, 2)),
-    (_Program(1, 0, 1), _Program(1, 0, 1)),  # A retry beside the earlier attempt.
-    (_Program(1, None, 1), _Program(1, 1, 2)),
-    (_Program(1, 0, 1), _Program(2, 1, 1)),  # A worker of an earlier total.
+    (_Program(1, 0, (1,)), _Program(1, 1, (1, 2))),
+    (_Program(1, 0, (2,)), _Program(1, 0, (1,))),  # A retry beside the earlier attempt.
+    (_Program(1, None, (1,)), _Program(1, 1, (1, 2))),
+    (_Program(1, 0, (1,)), _Program(2, 1, (1,))),  # A worker of an earlier total.
 )
 
 
@@ -221,7 +224,7 @@ class _TotalModel:
         self._accesses = [SimulatedFile(self._file, lambda: True) for _ in programs]
         for access in self._accesses:
             allocate_segment(access, _SEGMENT, len(_CHUNKS))
-        _add_shard(_open_total(self._accesses[0], 1), _EARLIER_SHARD, 0)
+        _add_shard(_open_total(self._accesses[0], 1), _EARLIER_SHARD, 1)
         self._results: list[tuple[object, ...]] = [() for _ in programs]
 
     def list_moves(self) -> _Moves:
@@ -243,7 +246,7 @@ class _TotalModel:
         total = _open_total(self._accesses[0], claim_number)
         for chunk_index in range(len(_CHUNKS)):
             programs = (p for p in self._programs if p.claim_number == claim_number)
-            expected = {p.shard for p in programs if chunk_index < p.chunk_count} - {None}
+            expected = {p.shard for p in programs if chunk_index < max(p.chunk_counts)} - {None}
             expected |= {_EARLIER_SHARD} if (claim_number, chunk_index) == (1, 0) else set()
             if set(shards := _read_shards(total, chunk_index)) != expected:
                 raise ViolationError("P2", f"total {chunk_index} has {shards}, not {expected}")
