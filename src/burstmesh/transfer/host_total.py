@@ -6,9 +6,9 @@ sum, writes the result to a free extent, and replaces the entry with one compare
 leaves the old sum or the new one, and no process ever waits for a paused one.
 
 An extent is free if no entry names it and no process has locked it. A writer keeps its lock until
-its entries are published, and the kernel releases it at its death. An extent is reused as soon as its
-entry changes, so a reader checks the entry again after its copy. Each compare-and-swap is a full
-memory barrier, and orders the copies on any architecture.
+its entries are published, and the kernel releases it at its death. An extent is reused as soon as
+its entry changes, so a reader checks the entry again after its copy. Each compare-and-swap is a
+full memory barrier, and orders the copies on any architecture.
 
 A table belongs to the greatest claim number that any process has brought to it. Each change of the
 claim increments the table's tag, and an entry with another tag counts as empty. Each aggregator
@@ -52,7 +52,7 @@ _ALIGNMENT = 8
 _FIRST_HEADER_BYTES, _TYPICAL_HEADER_BYTES, _MAX_HEADER_BYTES = 128, 768, 16 << 10
 """With 1 term, with 20, and with 500. `TotalSegmentSpec` omits the headers and the tables."""
 _RUN_SUMS = 16
-"""A writer locks room for up to this many sums at once. Each search costs a third of an addition."""
+"""A writer locks room for this many sums at once, since a search costs a third of an addition."""
 FIRST_SUM_SHARE = 0.8
 """The first sums of chunks may fill this part of the segment. The rest lets the others grow."""
 
