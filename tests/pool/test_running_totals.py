@@ -154,9 +154,8 @@ def test_a_retry_on_another_host_adds_to_the_first_total(kills_sender):
 def test_no_total_is_lost_under_the_standard_faults():
     faults = replace(STANDARD_FAULTS, step_seconds=SHARD_S / 2)
     simulated = create_pool(3, faults=faults, profile={"cache_count": 1})
-    for _ in range(8):
+    while min(simulated.counters[f"fault:{name}"] for name in ("worker_kill", "slow_worker")) < 6:
         simulated.run_step()
-    assert simulated.counters["fault:worker_kill"] > 5 < simulated.counters["fault:slow_worker"]
     assert simulated.counters["totals_flushed"] and not simulated.counters["total_lost"]
 
 
