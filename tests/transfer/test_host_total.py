@@ -8,9 +8,12 @@ import sys
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from burstmesh.errors import InputError
+from burstmesh.model.engines import create_engine
 from burstmesh.testbed.simulator.engine import build_layout
+from burstmesh.testbed.simulator.pool_scenario import create_target_run
 from burstmesh.training.codec import get_max_packed_bytes, pack, summarize_packed, unpack
 from burstmesh.training.partial import Partial, StepId
 from burstmesh.training.shards import ShardSet
@@ -28,6 +31,8 @@ from burstmesh.transfer.shared_memory import (
     measure_allocated_bytes,
 )
 from burstmesh.transfer.sums import SummarizedPartial, encode_term
+from burstmesh.worker.cache_plans import plan_reducer
+from burstmesh.worker.planner import get_smallest_cap, plan_memory
 
 CHUNKS = build_layout(4, is_tied=False).gradient_chunks
 STEP_ID = StepId(1, b"")
@@ -191,3 +196,20 @@ def test_a_further_aggregator_keeps_the_sums_and_allocates_nothing():
     assert measure_allocated_bytes(host.held.location) == allocated_bytes
     with pytest.raises(InputError, match="present memory plan needs"):
         host.allocate_segment(TotalSegmentSpec(host.held.location, 1 << 17, SLOT_BYTES))
+
+
+@pytest.mark.parametrize("is_small", [False, True])
+@pytest.mark.parametrize("cap_factor", [1.5, 2, 4, 10])
+def test_an_aggregators_plan_has_the_segment_within_its_cap(is_small, cap_factor):
+    run = create_target_run(64)
+    if is_small:
+        shape = {"layers": 2, "width": 128, "ffn_width": 512, "heads": 4, "kv_heads": 4}
+        run = replace(run, model=replace(run.model, vocab_size=4096, context_length=128, **shape))
+    engine = create_engine(run)
+    cap_bytes = int(cap_factor * get_smallest_cap(run, engine))
+    plan = plan_memory(run, engine, cap_bytes)
+    for aggregator_plan in (plan.convert_for_aggregator(), plan_reducer(plan)):
+        with_totals = aggregator_plan.add_totals(engine.layout.size)
+        budgets = with_totals.get_budgets().values()
+        assert min(budgets) >= 0 and sum(budgets) <= cap_bytes
+        assert TotalSegmentSpec.from_plan("", with_totals).shared_bytes > engine.layout.size / 4

@@ -107,22 +107,23 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
     def add_totals(self, value_count: int) -> "MemoryPlan":
         """Return the plan of an aggregator with a segment of totals, if it has the memory.
 
-        Each table has a node's reserve, from the spare nodes or else from the boundaries' budget.
-        An eighth of the sums' budget remains for the nodes.
+        Each table has a node's reserve. That comes from spare nodes, from what the totals leave of
+        the sums' budget, and from the boundaries' budget. An eighth of the sums' budget remains.
         """
         spare_count = min(TOTAL_TABLE_COUNT, max(0, self.max_nodes - _MIN_AGGREGATOR_NODES))
         lacking_bytes = (TOTAL_TABLE_COUNT - spare_count) * self.node_bytes
-        if lacking_bytes > self.checkpoint_bytes:
+        target_bytes = _MAX_TOTAL_BYTES_PER_VALUE * value_count + self.node_bytes + lacking_bytes
+        sum_bytes = min(target_bytes, self.sum_bytes, 7 * self.get_sum_capacity(True) // 8)
+        checkpoint_bytes = min(target_bytes - sum_bytes, lacking_bytes, self.checkpoint_bytes)
+        if self.max_nodes < 2 or sum_bytes + checkpoint_bytes <= lacking_bytes:
             return self
-        max_bytes = min(self.sum_bytes, 7 * self.get_sum_capacity(True) // 8)
-        shared_bytes = min(max_bytes, _MAX_TOTAL_BYTES_PER_VALUE * value_count)
         return msgspec.structs.replace(
             self,
             max_nodes=self.max_nodes - spare_count,
             reserved_bytes=self.reserved_bytes - spare_count * self.node_bytes,
-            checkpoint_bytes=self.checkpoint_bytes - lacking_bytes,
-            sum_bytes=self.sum_bytes - shared_bytes,
-            total_bytes=shared_bytes + TOTAL_TABLE_COUNT * self.node_bytes,
+            checkpoint_bytes=self.checkpoint_bytes - checkpoint_bytes,
+            sum_bytes=self.sum_bytes - sum_bytes,
+            total_bytes=sum_bytes + checkpoint_bytes + spare_count * self.node_bytes,
         )
 
 
