@@ -1,5 +1,7 @@
 # Running totals, and sums in shared memory
 
+[Durable totals](durable-totals.md) have replaced the open nodes and the staging segments of this entry.
+
 **Problem.** Each round of attempts sent the peer another gradient, and a host spent 0.8 CPU-seconds a shard outside its attempts. The aims were
 one gradient at any batch size, and 0.3 s. **The first is met from step 3 on. The second is missed: 0.58 s.**
 
