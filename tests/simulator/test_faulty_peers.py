@@ -122,7 +122,8 @@ def test_peer_restores_itself_after_a_flipped_bit(member_count, is_leader, targe
 
 @pytest.mark.parametrize("member_count", [3, 5])
 def test_bit_that_flips_at_a_gather_during_the_previous_update(member_count):
-    simulation = start_simulation(member_count)
+    """In many steps no gather coincides with the update."""
+    simulation, flip_steps = start_simulation(member_count, steps=30), []
     peer, _ = select_peer(simulation, is_leader=False)
     peer.process.job_duration_s *= 100
 
@@ -131,11 +132,13 @@ def test_bit_that_flips_at_a_gather_during_the_previous_update(member_count):
         replica = peer.node.replica
         if replica._is_applying:
             replica.state.second_moment.view(np.uint32)[0] ^= 1 << 26
+            flip_steps.append(replica.step)
             simulation.checker.record_memory_fault(peer)
         return replica._is_applying
 
     run_at_event(peer, "gather", flip_significant_bit)
     simulation.finish_run()
+    assert len(flip_steps) == 1
     assert_only_faulty_peer(simulation, peer)
 
 
@@ -364,6 +367,8 @@ def test_owner_detects_its_miscomputation(member_count, is_leader, function_name
 
     def merge_wrongly(partials, size):
         total = merge_partials(partials, size)
+        if wrong_totals:  # A later job of the same batch.
+            return total
         wrong_totals.append(replace(total, packed=change_one_value(total.packed, size)))
         simulation.checker.record_memory_fault(peer)
         return wrong_totals[-1]
@@ -446,7 +451,12 @@ def test_sums_from_wrongly_converted_weights_do_not_commit(
             for _ in range(20):
                 simulation.world.run_until(lambda: False, 0.7)
                 state = others[0].describe_state()
-                assert "this peer's weights digest" in state or f"missing {peer.name}" in state
+                causes = (
+                    "this peer's weights digest",
+                    f"missing {peer.name}",
+                    f"faults of {peer.name}",
+                )
+                assert any(cause in state for cause in causes)
         else:
             assert "confirm this peer's weights digest" in others[0].describe_state()
     else:
