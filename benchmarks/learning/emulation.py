@@ -1,19 +1,20 @@
 """The product's arithmetic in PyTorch, for batches of matrices. It needs no burstmesh."""
 
 import math
-from functools import cache
+from functools import cache, partial
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
 PLAIN_COEFFICIENTS = [(3.4445, -4.7750, 2.0315)] * 5
-FITTED_COEFFICIENTS = [
-    (6.8186, -17.4942, 11.7665),
-    (3.9451, -3.3883, 0.7629),
-    (3.2301, -2.5252, 0.5516),
-    (2.1406, -1.4478, 0.3535),
-]
+FIRST, SECOND = (6.8186, -17.4942, 11.7665), (3.9451, -3.3883, 0.7629)
+FITTED_COEFFICIENTS = {
+    "4": [FIRST, SECOND, (3.2301, -2.5252, 0.5516), (2.1406, -1.4478, 0.3535)],
+    "4-wide": [FIRST, SECOND, (3.8379, -3.2583, 0.731), (2.5592, -1.7778, 0.382)],
+    "5": [FIRST, SECOND, SECOND, (3.244, -2.542, 0.5556), (2.1473, -1.4534, 0.3539)],
+}
+"""For singular values from 0.006, 0.003 and 0.0015."""
 ROTATION_SIGNS, BLOCK_SIZE, CHAIN_DEPTH = 0x9E3779B97F4A7C15, 64, 512
 
 
@@ -46,6 +47,20 @@ def round_weights(weights: Tensor, limit: int) -> Tensor:
     return rotate_rows(quantize_rows(weights, limit), is_inverse=True).bfloat16()
 
 
+def add_rounding_error(values: Tensor, limit: Tensor | None) -> Tensor:
+    """Add errors of the size that `quantize_rows` causes, at a fraction of its cost.
+
+    A rotated row is nearly Gaussian, which gives its maximum. An error is a hash of its value.
+    """
+    if limit is None:
+        return values
+    rows = values.detach().float()
+    peak_ratio = math.sqrt(2 * math.log(values.shape[-1])) - 0.3
+    steps = rows.square().mean(-1, keepdim=True).sqrt() * peak_ratio / limit
+    hashes = (rows / steps.clamp(min=1e-30)).view(torch.int32) * 0x61C88647
+    return (values.float() + hashes.float() * (steps * 2**-32)).to(values.dtype)
+
+
 def orthogonalize_bf16(matrices: Tensor) -> Tensor:
     """No matrix may be tall, here and in `orthogonalize_int8`."""
     x = (matrices / matrices.norm(dim=(1, 2), keepdim=True).clamp(min=1e-7)).bfloat16()
@@ -55,7 +70,7 @@ def orthogonalize_bf16(matrices: Tensor) -> Tensor:
     return x.float()
 
 
-def orthogonalize_int8(matrices: Tensor) -> Tensor:
+def orthogonalize_int8(matrices: Tensor, fit: str = "4") -> Tensor:
     def multiply_rows(values: Tensor) -> Tensor:
         quantized = quantize_rows(values, 63, CHAIN_DEPTH)
         return quantized @ quantized.mT
@@ -64,7 +79,7 @@ def orthogonalize_int8(matrices: Tensor) -> Tensor:
         return squares.diagonal(0, 1, 2).sum(1)[:, None, None].clamp(min=1e-14)
 
     x, gain = matrices.bfloat16(), 1.0
-    for index, (a, b, c) in enumerate(FITTED_COEFFICIENTS):
+    for index, (a, b, c) in enumerate(FITTED_COEFFICIENTS[fit]):
         gram = multiply_rows(x)
         if not index:
             scale = compute_trace(gram).rsqrt()
@@ -86,8 +101,10 @@ def round_direction(values: Tensor) -> Tensor:
     return levels.sub_(3).sub_(dither).mul_(steps).view(values.shape)
 
 
-def compute_direction(matrices: Tensor, precision: str) -> Tensor:
-    orthogonalize = orthogonalize_int8 if precision == "int8" else orthogonalize_bf16
+def compute_direction(matrices: Tensor, precision: str, fit: str = "4") -> Tensor:
+    orthogonalize = (
+        partial(orthogonalize_int8, fit=fit) if precision == "int8" else orthogonalize_bf16
+    )
     is_tall = matrices.shape[1] > matrices.shape[2]
     direction = orthogonalize(matrices.mT).mT if is_tall else orthogonalize(matrices)
     direction = direction * (0.2 * math.sqrt(max(matrices.shape[1:])))

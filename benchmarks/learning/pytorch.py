@@ -9,11 +9,11 @@ Usage: python -m benchmarks.learning.pytorch [--timeout-s SECONDS] CORPUS_DIRECT
 """
 
 import argparse
+import hashlib
 import json
 import math
 import re
 import time
-from collections import deque
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, replace
 from multiprocessing import get_context
@@ -26,7 +26,12 @@ from tokenizers import Tokenizer
 from torch import Tensor
 from torch.nn import functional
 
-from benchmarks.learning.emulation import BLOCK_SIZE, compute_direction, round_weights
+from benchmarks.learning.emulation import (
+    BLOCK_SIZE,
+    add_rounding_error,
+    compute_direction,
+    round_weights,
+)
 from benchmarks.learning.trials import Trial, parse_trial
 
 LAYERS, WIDTH, KV_WIDTH, FFN_WIDTH, HEAD_SIZE = 6, 512, 128, 1408, 64
@@ -47,6 +52,8 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
 Operand = tuple[Tensor, Tensor, Tensor]
 """The weights that receive a gradient, and those of the forward and of the backward product."""
+Limits = tuple[Tensor | None, ...]
+"""The largest integer of activations in forward products, backward products and scores."""
 
 
 def tokenize_sources(directory: Path) -> None:
@@ -80,14 +87,16 @@ def read_sequences(directory: Path, prefix: str) -> Tensor:
 
 class Linear(torch.autograd.Function):
     @staticmethod
-    def forward(context: Any, inputs: Tensor, _: Tensor, forward: Tensor, backward: Tensor):
-        context.save_for_backward(inputs, backward)
+    def forward(context: Any, inputs, limit, _: Tensor, forward: Tensor, backward: Tensor):
+        context.save_for_backward(inputs, limit, backward)
         return inputs @ forward.T
 
     @staticmethod
     def backward(context: Any, gradient: Tensor):
-        inputs, backward = context.saved_tensors
-        return gradient @ backward, gradient.flatten(0, 1).T @ inputs.flatten(0, 1), None, None
+        inputs, limit, backward = context.saved_tensors
+        gradient = add_rounding_error(gradient, limit)
+        weight_gradient = gradient.flatten(0, 1).T @ inputs.flatten(0, 1)
+        return gradient @ backward, None, weight_gradient, None, None
 
 
 class SampleGradient(torch.autograd.Function):
@@ -111,30 +120,36 @@ def normalize(hidden: Tensor, weight: Tensor) -> Tensor:
 
 
 @torch.compile(dynamic=False)
-def run_block(hidden: Tensor, rotations: Tensor, norms: Tensor, operands: list[Operand]) -> Tensor:
+def run_block(
+    hidden: Tensor, rotations: Tensor, norms: Tensor, operands: list[Operand], limits: Limits
+) -> Tensor:
+    def multiply(inputs: Tensor, *operand: Tensor) -> Tensor:
+        return Linear.apply(add_rounding_error(inputs, limits[0]), limits[1], *operand)
+
     def rotate(heads: Tensor) -> Tensor:
         (first, second), (cosines, sines) = heads.chunk(2, -1), rotations
         halves = first * cosines - second * sines, second * cosines + first * sines
-        return torch.cat(halves, -1).bfloat16()
+        return add_rounding_error(torch.cat(halves, -1), limits[2]).bfloat16()
 
     query_output, key_value, gate_up, down = operands
     qkv = (torch.cat([q[0], *kv]) for q, kv in zip(query_output, key_value, strict=True))
-    qkv = Linear.apply(normalize(hidden, norms[0]), *qkv).unflatten(-1, (-1, HEAD_SIZE))
+    qkv = multiply(normalize(hidden, norms[0]), *qkv).unflatten(-1, (-1, HEAD_SIZE))
     query, key, value = qkv.split([width // HEAD_SIZE for width in (WIDTH, KV_WIDTH, KV_WIDTH)], 2)
     heads = (part.transpose(1, 2) for part in (rotate(query), rotate(key), value))
     attended = functional.scaled_dot_product_attention(*heads, is_causal=True, enable_gqa=True)
     attended = attended.transpose(1, 2).flatten(2)
-    hidden = hidden + Linear.apply(attended, *(weights[1] for weights in query_output))
+    hidden = hidden + multiply(attended, *(weights[1] for weights in query_output))
     inputs = normalize(hidden, norms[1])
-    gate, up = Linear.apply(inputs, *(weights.flatten(0, 1) for weights in gate_up)).chunk(2, -1)
-    return hidden + Linear.apply(functional.silu(gate) * up, *(weights[0] for weights in down))
+    gate, up = multiply(inputs, *(weights.flatten(0, 1) for weights in gate_up)).chunk(2, -1)
+    return hidden + multiply(functional.silu(gate) * up, *(weights[0] for weights in down))
 
 
 @torch.compile(dynamic=False)
 def run_head(
     hidden: Tensor, norm: Tensor, head: Operand, targets: Tensor, threshold: Tensor, phases: Tensor
 ) -> Tensor:
-    logits = SampleGradient.apply(Linear.apply(normalize(hidden, norm), *head), threshold, phases)
+    logits = Linear.apply(normalize(hidden, norm), None, *head)
+    logits = SampleGradient.apply(logits, threshold, phases)
     return functional.cross_entropy(logits.flatten(0, 1).float(), targets)
 
 
@@ -142,7 +157,7 @@ def create_operand(trial: Trial, weights: Tensor) -> Operand:
     forward = backward = weights.detach().bfloat16()
     if trial.precision == "int8":
         backward = round_weights(forward.mT, 2 ** (trial.backward_bits - 1) - 1).mT.contiguous()
-        forward = round_weights(forward, 127)
+        forward = round_weights(forward, 2 ** (trial.forward_bits - 1) - 1)
     return weights.bfloat16(), forward, backward.clone()
 
 
@@ -154,8 +169,12 @@ def compute_loss(trial: Trial, weights: list[Tensor], sequences: Tensor) -> Tens
     rotations = torch.stack([angles.cos(), angles.sin()])
     hidden = functional.embedding(sequences[:, :-1], embedding)
     groups = (zip(*(part.chunk(LAYERS) for part in operand), strict=True) for operand in operands)
+    limits = tuple(
+        torch.full((), 2.0 ** (bits - 1) - 1, device=DEVICE) if trial.backward_bits < 8 else None
+        for bits in (trial.forward_bits, trial.backward_bits, trial.score_bits)
+    )
     for block_norms, *block in zip(norms[:-1].chunk(LAYERS), *groups, strict=True):
-        hidden = run_block(hidden, rotations, block_norms, block)
+        hidden = run_block(hidden, rotations, block_norms, block, limits)
     targets = sequences[:, 1:].flatten()
     threshold = torch.full((), trial.head_threshold / len(targets), device=DEVICE)
     phases = torch.randint(8, sequences.shape[:1], device=DEVICE)
@@ -169,25 +188,34 @@ def add_rounding_noise(trial: Trial, gradient: Tensor, second_moment: Tensor) ->
     blocks.addcmul_(torch.randn_like(blocks), means.sqrt(), value=ROUNDING_NOISE / trial.resolution)
 
 
-def train_model(trial: Trial, train: Tensor, held_out: Tensor) -> dict[str, Any]:
+def train_model(
+    trial: Trial, train: Tensor, held_out: Tensor, corpus_directory: Path
+) -> dict[str, Any]:
     def evaluate_weights(batch_count: int) -> Tensor:
         version = [weight.detach().requires_grad_() for weight in weights]  # For the compiled code.
         batches = held_out.split(trial.sequences)[:batch_count]
-        return torch.stack([compute_loss(trial, version, part).detach() for part in batches]).mean()
+        return torch.stack([compute_loss(trunk, version, part).detach() for part in batches]).mean()
 
+    trunk = trial.get_trunk()
+    digest = hashlib.sha256(repr((trunk, trial.branch_step)).encode()).hexdigest()
+    checkpoint = corpus_directory / f"{digest}.pt"
     torch.manual_seed(trial.seed)
     weights = [0.02 * torch.randn(shape, device=DEVICE) for shape in SHAPES.values()]
     weights[0].fill_(1)
     epoch_count = math.ceil(trial.steps * trial.sequences / len(train))
     order = torch.cat([torch.randperm(len(train), device=DEVICE) for _ in range(epoch_count)])
     firsts, seconds = ([torch.zeros_like(weight) for weight in weights] for _ in range(2))
-    versions, curve = deque([weights], trial.delay_steps + 1), {}
-    scales = [torch.ones((), device=DEVICE)]
-    for step, rows in enumerate(order.split(trial.sequences)[: trial.steps], 1):
+    versions, curve, scales = [weights], {}, [torch.ones((), device=DEVICE)]
+    if trial.branch_step and checkpoint.exists():
+        weights, firsts, seconds, versions, curve, scales = torch.load(checkpoint)
+    for step in range(len(scales), trial.steps + 1):
+        settings = trial if step > trial.branch_step else trunk
+        rows = order[(step - 1) * trial.sequences :][: trial.sequences]
+        torch.manual_seed(trial.seed << 32 | step)
         version = [weight.detach().requires_grad_() for weight in versions[0]]
-        gradients = torch.autograd.grad(compute_loss(trial, version, train[rows]), version)
+        gradients = torch.autograd.grad(compute_loss(settings, version, train[rows]), version)
         for gradient, second in zip(gradients, seconds, strict=True):
-            add_rounding_noise(trial, gradient, second / scales[-1] ** 2)
+            add_rounding_noise(settings, gradient, second / scales[-1] ** 2)
         norm = torch.stack([gradient.norm() for gradient in gradients]).norm()
         scales.append((trial.clip_norm / norm).clamp(max=1))
         fractions = step / trial.warmup_steps, (trial.steps + 1 - step) / trial.decay_steps
@@ -204,7 +232,7 @@ def train_model(trial: Trial, train: Tensor, held_out: Tensor) -> dict[str, Any]
                     own_norm = gradient.norm(dim=(1, 2), keepdim=True)
                     estimate = gradient * (limit / own_norm).clamp(max=1)
                 blend = estimate.lerp(first, trial.momentum**2)
-                direction = compute_direction(blend, trial.muon_precision)
+                direction = compute_direction(blend, trial.muon_precision, trial.muon_fit)
                 first.lerp_(clipped, 1 - trial.momentum)
                 second.lerp_(clipped.square(), 0.05)
             else:
@@ -217,14 +245,14 @@ def train_model(trial: Trial, train: Tensor, held_out: Tensor) -> dict[str, Any]
         if trial.delay == "none" or (trial.delay == "pipelined" and step <= trial.warmup_steps):
             versions[0] = updated
         else:
-            pairs, distance = (
-                zip(weights, updated, strict=True),
-                trial.prediction * trial.delay_steps,
-            )
-            versions.append([old.lerp(new, 1 + distance) for old, new in pairs])
+            pairs, delay = zip(weights, updated, strict=True), settings.delay_steps
+            predicted = [old.lerp(new, 1 + trial.prediction * delay) for old, new in pairs]
+            versions = [*versions[-delay:], predicted]
         weights = updated
         if step % EVALUATION_INTERVAL_STEPS == 0:
             curve[step] = evaluate_weights(1)
+        if step == trial.branch_step:
+            torch.save((weights, firsts, seconds, versions, curve, scales), checkpoint)
     return {
         "trial": asdict(trial),
         "held_out_loss": round(float(evaluate_weights(HELD_OUT_BATCH_COUNT)), 5),
@@ -245,7 +273,7 @@ def main() -> None:
     with ProcessPoolExecutor(1, get_context("spawn")) as executor:  # Compiles meanwhile.
         future = executor.submit(tokenize_sources, options.corpus_directory)
         zeros = torch.zeros(4096, CONTEXT_LENGTH + 1, dtype=torch.int16, device=DEVICE)
-        train_model(replace(options.trials[0], steps=20), zeros, zeros)
+        train_model(replace(options.trials[0], steps=20, branch_step=0), zeros, zeros, Path())
         future.result()
     train, held_out = (read_sequences(options.corpus_directory, n) for n in ("train", "held-out"))
     held_out = held_out[: len(held_out) - len(held_out) % options.trials[0].sequences]
@@ -254,11 +282,17 @@ def main() -> None:
     for trial in options.trials:
         if trial in finished or (start_time := time.monotonic()) + step_s * trial.steps > deadline:
             continue
-        result = train_model(trial, train, held_out)
+        result = train_model(trial, train, held_out, options.corpus_directory)
         step_s = (time.monotonic() - start_time) / trial.steps
         with path.open("a") as stream:
             print(json.dumps(result | {"wall_s": round(step_s * trial.steps)}), file=stream)
-        print(trial.format_name(), result["held_out_loss"], round(step_s, 4), flush=True)
+        print(
+            trial.format_name(),
+            result["held_out_loss"],
+            result["held_out_losses"].get(100),
+            round(step_s, 4),
+            flush=True,
+        )
 
 
 if __name__ == "__main__":

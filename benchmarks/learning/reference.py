@@ -25,6 +25,10 @@ from burstmesh.training.record import ChainHead
 from burstmesh.training.versions import WeightVersion
 
 VOCAB_SIZE = 2048
+PYTORCH_KEYS = (
+    *("adamw_rate_factor", "muon_fit", "delay_steps", "score_bits"),
+    *("head_threshold", "branch_step"),
+)
 SHAPES = {
     "2m": {"layers": 4, "width": 192, "heads": 3, "ffn_width": 512, "context_length": 256},
     "1m": {"layers": 4, "width": 128, "heads": 2, "ffn_width": 384, "context_length": 256},
@@ -36,6 +40,7 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
     table: dict[str, Any] = {
         "seed": trial.seed,
         "steps": trial.steps,
+        "numerics_version": 7 if trial.backward_bits == 7 else 6,
         "precision": trial.precision,
         "model": {
             "family": "llama",
@@ -73,9 +78,11 @@ def create_run(trial: Trial, corpus_directory: Path, directory: Path) -> RunConf
 
 def run_trial(directory: Path, trial: Trial) -> None:
     """Append the result to results.jsonl in `directory`, which holds the corpus."""
-    for key in ("adamw_rate_factor", "delay_steps", "backward_bits", "head_threshold"):
+    for key in PYTORCH_KEYS:
         if getattr(trial, key) != getattr(Trial, key):
             raise SystemExit(f"only benchmarks.learning.pytorch can change {key}")
+    if (trial.forward_bits, trial.backward_bits) not in ((7, 7), (8, 8)):
+        raise SystemExit("forward_bits and backward_bits must both be 7 or both be 8")
     if trial.prediction != 1:  # No setting selects this, and the process ends afterward.
         predict_buffer = WeightVersion.predict_buffer
 

@@ -1,6 +1,11 @@
 """One training run's settings. This module needs only the standard library."""
 
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
+
+BRANCH_KEYS = (
+    *("resolution", "delay_steps", "backward_bits", "forward_bits", "score_bits"),
+    *("head_threshold", "branch_step"),
+)
 
 
 @dataclass(frozen=True)
@@ -18,11 +23,18 @@ class Trial:
     precision: str = "mixed"
     muon_precision: str = "bf16"
     adamw_rate_factor: float = 1.0
-    """This and the next three are experiments, which only pytorch.py has."""
+    """This and the fields up to `branch_step` are experiments, which only pytorch.py has."""
+    muon_fit: str = "4"
+    """A key of `emulation.FITTED_COEFFICIENTS`."""
     delay_steps: int = 1
     backward_bits: int = 8
+    """Below 8, activations have rounding errors too, also in the forward pass."""
+    forward_bits: int = 8
+    score_bits: int = 16
     head_threshold: float = 0.0
     """The probability below which the head's backward pass samples the tokens."""
+    branch_step: int = 0
+    """The last step that has the settings of `get_trunk`. Sharing those steps reduces the noise."""
     model: str = "2m"
     """For the reference trainer. "240k" with 16 `sequences` screens ideas 25 times as fast."""
     steps: int = 2000
@@ -36,6 +48,9 @@ class Trial:
     @property
     def decay_steps(self) -> int:
         return self.steps * 2 // 5
+
+    def get_trunk(self) -> "Trial":
+        return replace(self, **{key: getattr(Trial, key) for key in BRANCH_KEYS})
 
     def format_name(self) -> str:
         return ",".join(f"{key}={value}" for key, value in asdict(self).items())
