@@ -67,8 +67,8 @@ def test_cached_operands_do_not_change_sums(precision, monkeypatch):
     assert all(runner.run_task(SHARDS, [i]).sums[i] == expected[i] for i in list(expected)[::2])
     multiply = stage_module.multiply
 
-    def multiply_without_cache(output, a, b: ReusedOperand, *arguments, **options):
-        multiply(output, a, b.matrix, *arguments, **options)
+    def multiply_without_cache(output, a, b, **options):
+        multiply(output, a, b.matrix if isinstance(b, ReusedOperand) else b, **options)
 
     monkeypatch.setattr(stage_module, "multiply", multiply_without_cache)
     assert runner.run_task(SHARDS).sums == expected

@@ -1,4 +1,4 @@
-"""A stored run keeps numerics version 2 in every command, and a new run has version 6.
+"""A stored run keeps numerics version 2 in every command, and a new run has version 7.
 
 format-2/ holds manifest.bin and data/ of a single peer named "a", which commit b4e17e2 wrote with
 `snapshot_interval_steps` = 3, after `--until-step 5`. The run has all that differs between the
@@ -152,4 +152,4 @@ def test_new_peer_keeps_version_4_if_its_run_config_is_replaced(tmp_path):
     remove_version_3_keys(tmp_path / "a")
     founders_path.write_text(founders)
     assert load_run_config(run_path) == expected
-    assert (expected.numerics_version, expected.model.pad_token_id) == (6, 1)
+    assert (expected.numerics_version, expected.model.pad_token_id) == (7, 1)

@@ -84,6 +84,22 @@ def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
     run_cli("verify", peer.directory, "--recompute", step + 1)
 
 
+def test_only_a_model_from_scratch_has_7_bits_in_the_forward_pass(tmp_path):
+    def read_first_step(name, version, **model):
+        train_reference(tmp_path / name, precision="int8", numerics_version=version, model=model)
+        return read_steps(tmp_path / name / "reference")[0]
+
+    assert read_first_step("new-6", 6).loss != read_first_step("new-7", 7).loss
+    run_cli("export", tmp_path / "new-7/reference", "--output", tmp_path / "base")
+    old, new = (read_first_step(f"tuned-{v}", v, init_from=str(tmp_path / "base")) for v in (6, 7))
+    assert old.loss == new.loss
+    assert old.gradient_norm != new.gradient_norm
+    run = load_run_config(tmp_path / "tuned-7/run.toml")
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        mesh.wait_for_step()
+    assert list_checksums(mesh.peers[0].directory) == list_checksums(tmp_path / "tuned-7/reference")
+
+
 def test_fork_retreats_to_mixed(tmp_path):
     run_path = write_run(tmp_path, precision="int8", steps=3)
     run_cli("fork", write_reference(run_path), "--step", 3, "--dir", tmp_path / "fork")

@@ -72,6 +72,11 @@ CHECKSUMS = {
     ("llama-pipelined-int8", "int8", 6): (
         "f317c1f7d65959a47d9dd33b3cdeaff4f387ab018d38660ecba3e8b693b5cd1c"
     ),
+    ("gpt2", "mixed", 7): "116ef4e2d2fdbb4042f344e3ff139ab2546378b0bb6f0f5b01ac6581b1f94059",
+    ("gpt2", "int8", 7): "be8985306c3c26a51cc95710e8a0acc43630bb746f3ab12a765d8d2aec826f65",
+    ("llama-pipelined-int8", "int8", 7): (
+        "46a68881798623637d0d781da619c3151be167c82e4eba83a459a0541833c84d"
+    ),
 }
 _RUN = """
 steps = 200

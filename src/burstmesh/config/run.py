@@ -23,7 +23,7 @@ Schedule = Literal["cosine", "linear", "constant", "wsd"]
 DecayType = Literal["linear", "sqrt", "cosine"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-NumericsVersion = Literal[2, 3, 4, 5, 6]
+NumericsVersion = Literal[2, 3, 4, 5, 6, 7]
 GradientDelay = Annotated[int, msgspec.Meta(ge=0, le=1)]
 GradientResolution = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
@@ -39,7 +39,7 @@ NEW_LENGTH_SHIFT = 4
 MAX_QUANTUM_SHIFT = 16
 """Keeps the square of the finest quantum a normal float32."""
 
-NUMERICS_VERSION: NumericsVersion = 6
+NUMERICS_VERSION: NumericsVersion = 7
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
 
 UNSTATED_NUMERICS_VERSION: NumericsVersion = 2

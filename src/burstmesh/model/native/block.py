@@ -16,7 +16,6 @@ from burstmesh.model.native.workspace import (
     get_attention_bytes,
     get_cache_bytes,
     get_product_bytes,
-    multiply,
 )
 from burstmesh.model.stage import EmitGradient, Floats, Memory
 
@@ -185,31 +184,14 @@ class Block(StageBase):
         gelu: Matrix | None = None,
     ) -> None:
         name = self._prefix + layer
-        multiply(
-            outputs,
-            inputs,
-            self.weights[f"{name}.weight"],
-            self.workspace,
-            transpose_b=True,
-            bias=self.get_bias(name),
-            addend=addend,
-            gelu=gelu,
-            quantize=self.quantize,
-        )
+        weight, bias = self.weights[f"{name}.weight"], self.get_bias(name)
+        self.multiply_forward(outputs, inputs, weight, bias=bias, addend=addend, gelu=gelu)
 
     def _project_backward(
         self, layer: str, gradient: Matrix, input_gradient: Matrix, gelu: Matrix | None = None
     ) -> None:
         weight = self.weights[f"{self._prefix}{layer}.weight"]
-        multiply(
-            input_gradient,
-            gradient,
-            weight,
-            self.workspace,
-            gelu=gelu,
-            gelu_backward=True,
-            quantize=self.quantize,
-        )
+        self.multiply_backward(input_gradient, gradient, weight, gelu=gelu, gelu_backward=True)
 
     def _list_head_norms(self) -> list[tuple[str, slice]]:
         """Return the norm and the columns of qkv for each query head, then each key head."""

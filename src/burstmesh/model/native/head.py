@@ -23,7 +23,6 @@ from burstmesh.model.native.workspace import (
     ReusedOperand,
     get_cache_bytes,
     get_product_bytes,
-    multiply,
 )
 from burstmesh.model.stage import EmitGradient, Floats, Memory, get_loss_scale
 
@@ -138,14 +137,7 @@ class Head(StageBase):
             )
             entries = _extract_target_entries(gradient, targets) if self.quantize else None
             weight = self.weights[self._matrix_name][part.segment_indices]
-            multiply(
-                total,
-                gradient,
-                weight,
-                self.workspace,
-                addend=total if index else None,
-                quantize=self.quantize,
-            )
+            self.multiply_backward(total, gradient, weight, addend=total if index else None)
             fill = self.create_matrix_fill(normalized, gradient, part.first_row)
             if entries:
                 kernels.add_rows(total, entries.positions, weight, entries.rows, entries.values)
@@ -170,14 +162,7 @@ class Head(StageBase):
         is_kept = index < len(kept.powers)
         powers = kept.powers[index] if is_kept else self._shared_powers[:, : part.row_count]
         weight = self.weights[self._matrix_name][part.segment_indices]
-        multiply(
-            logits,
-            normalized,
-            weight,
-            self.workspace,
-            transpose_b=True,
-            quantize=self.quantize,
-        )
+        self.multiply_forward(logits, normalized, weight)
         kernels.exponentiate_logits(powers, logits, kept.summaries[index], targets - part.first_row)
         return powers
 

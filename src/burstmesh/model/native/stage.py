@@ -50,7 +50,7 @@ class StageBase:
         self.dtype = MATRIX_DTYPES[context.run.precision]
         """The type of the inputs of matrix products."""
         self.quantize = context.run.precision == "int8"
-        """Whether products with weight matrices, and their gradients, have int8 operands."""
+        """Whether products with weight matrices, and their gradients, have integer operands."""
         self.shape = (self.model.context_length, self.model.width)
         self._get_weights = get_weights
         self.fills: dict[str, FillGradient] = {}
@@ -60,6 +60,12 @@ class StageBase:
         last_chunk = self.chunks[-1]  # It holds all of the stage's vectors.
         self._vector_gradients = scratch.take(np.float32, last_chunk.size - last_chunk.matrix_size)
         self.workspace: Memory = scratch.take(np.uint8, self.get_workspace_bytes())
+        product = partial(multiply, workspace=self.workspace, quantize=self.quantize)
+        has_7_bits = context.run.numerics_version >= 7
+        self.multiply_backward = partial(product, has_7_bits=has_7_bits)
+        # In the forward pass, 7 bits double the error of a pretrained model's gradient.
+        has_7_bits &= not self.model.init_from
+        self.multiply_forward = partial(product, transpose_b=True, has_7_bits=has_7_bits)
         self.cache = OperandCache(scratch.take(np.uint8, self.get_cache_bytes()))
         self.take_scratch(scratch)
 
@@ -132,11 +138,11 @@ class StageBase:
         self, inputs: ReusedOperand, gradient: Matrix, first_row: int
     ) -> FillGradient:
         """Column 0 of `gradient`, that of the layer's outputs, belongs to `first_row`."""
-        workspace, quantize = self.workspace, self.quantize
+        multiply_backward = self.multiply_backward  # A reference to `self` would be a cycle.
 
         def fill_gradient(segment: Segment, output: Floats) -> None:
             columns = gradient[:, segment.first_row - first_row :][:, : segment.row_count]
-            multiply(output, columns, inputs, workspace, transpose_a=True, quantize=quantize)
+            multiply_backward(output, columns, inputs, transpose_a=True)
 
         return fill_gradient
 
