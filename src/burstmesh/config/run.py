@@ -322,8 +322,8 @@ class RunConfig(Section, frozen=True, kw_only=True, dict=True):
     """With "int8", a 355M shard was 1.5 (AVX-512 BF16), 2.4 (VNNI) and 1.9 (AVX2) times as fast.
 
     It is off because long runs are untested, and a fine-tune ended outside the seeds' spread. It
-    needed 0 to 3% more tokens up to 124M parameters and 33M tokens. Use it for pretraining when
-    compute is the limit. See journal/int8-products.md and journal/seven-bit-products.md.
+    needed 0 to 1% more tokens up to 124M parameters, and its 7 bits 1 to 2% more at 1M. Use it for
+    pretraining when compute is the limit. See journal/{int8,seven-bit}-products.md.
     """
     numerics_version: NumericsVersion = NUMERICS_VERSION
     model: ModelConfig
