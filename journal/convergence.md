@@ -38,8 +38,21 @@ Held-out losses, and tokens against the first row.
 ![Loss curves at 21M parameters](convergence/21m.png)
 ![Loss curves at 1.1M parameters](convergence/1m.png)
 
+## 7-bit products
+
+A cost of 1% is below the noise of these runs. So other runs had 6 and 5 bits, from a build that passed that limit to the same kernels. Their rounding has 17 and 72 times the variance of 8 bits, and that of 7 bits 4 times.
+All are the reference trainer at 1.1M with int8 Muon. The corpus was prepared again, so their losses are not comparable with those above.
+
+| Bits, forward and backward | Loss, seeds 1 and 2 | Tokens | Scaled to 7 bits by the added variance |
+|---|---|---|---|
+| 8, 8 | 2.7163, 2.7185 | | |
+| **7, 7** | 2.7230, 2.7221 | +2.0%, +1.1% | |
+| 6, 6 | 2.7417, 2.7267 | +7.8%, +2.4% | +1.0% |
+| 5, 5 | 2.7779, 2.7788 | +20%, +19% | +0.8% |
+
 ## Decisions
 
+- **Products have 7 bits** in numerics version 7. They cost 0.8 to 1.5% of the tokens, and [save 11% of a shard's time](seven-bit-products.md), or 28% on AVX2.
 - **int8 Muon is in the recipe.** It halves a peer's CPU time, and takes the time from a clipped gradient to its record from 10 s to under 2 ([int8-muon.md](int8-muon.md)).
   That is over twice 3.5% of any step below 100 s whose pace the peers set.
 - **I had expected no cost at all.** At 21M the gap is steady from step 700 on. One seed cannot tell it from noise, nor the iterations from the rounding.

@@ -53,6 +53,7 @@ The recipe's 168 directions on one thread, with the rounding and two reads. The 
 - **AVX2** has `VPMADDUBSW`, with one widening for two words. Its roofline counts three multiplications for 64 products.
 - **AMD's VNNI** has Winograd's inner product, which moves half of the multiplications to the adders: three instructions on four ports, instead of two on two.
   Intel has only two ports for all three, so it keeps the 8-bit tile. That choice is from the port counts, and was not measured.
+  Five rows in eight [now have that form](seven-bit-products.md#amds-tile), which is a tenth faster than the figures here.
 - Before that tile, the tile had 77% of the time, packing 14%, `symmetrize` 5% and the epilogue 2.5%. Packing X once for both sides of X X^T would save an estimated 3%, and was not built.
 
 A whole step of a peer on three cores: `python -m benchmarks.numerics.muon --model llama-350m --clipped --threads 3 --gather-s 0 0 10 --precision P`, three times alternately.
