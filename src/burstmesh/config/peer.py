@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import map_held_out_files, relocate_streams
 from burstmesh.config.corpus_root import CorpusMove, find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.limits import LimitsConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -72,11 +73,6 @@ class MetricsConfig(Section, frozen=True, kw_only=True):
     """The HOST:PORT of /metrics and /health. Port 0 selects a free port."""
 
 
-class LimitsConfig(Section, frozen=True, kw_only=True):
-    upload_mbit: Annotated[float, msgspec.Meta(ge=1)] | None = None
-    """The most that the peer sends to other labs, in Mbit/s. Its own workers do not count."""
-
-
 class PeerConfig(Section, frozen=True, kw_only=True):
     name: str
     listen: str | None = None
@@ -86,7 +82,7 @@ class PeerConfig(Section, frozen=True, kw_only=True):
     hole_punching: bool = True
     """Whether this lab's relayed links are replaced by direct ones, where the NATs allow it."""
     corpus: Annotated[str, msgspec.Meta(min_length=1)] | None = None
-    """The directory or URL of this lab's copy. The keys of `data` have precedence."""
+    """The directory or URL of this lab's copy, or "mesh". The keys of `data` have precedence."""
     pool: PoolConfig = PoolConfig()
     launcher: LauncherConfig = LauncherConfig()
     data: LocalDataConfig = LocalDataConfig()
@@ -171,7 +167,7 @@ def format_peer_config(config: PeerConfig, run: RunConfig | None = None) -> str:
     if run and not config.corpus:
         keys += (
             f"\n# The directory or URL of this lab's copy of the corpus {find_corpus_root(run)!a}."
-            '\n# corpus = "/data/corpus"\n'
+            '\n# corpus = "/data/corpus"      # "mesh" if it has none.\n'
         )
     examples = (text for name, text in _EXAMPLES.items() if f"[{name}]" not in tables)
     return _HEADER + keys + tables + "".join(examples)
