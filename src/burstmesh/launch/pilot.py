@@ -23,11 +23,13 @@ from burstmesh.net.credential import format_token
 from burstmesh.net.proxy import PROXY_VARIABLE, get_proxy_url
 from burstmesh.net.transport import REVOKED_REASON
 from burstmesh.runtime import Runtime
+from burstmesh.transfer.shared_memory import LinuxSharedFile
 from burstmesh.worker.roles import (
     AGGREGATOR_ROLE,
     MAPPING_ROLE,
     REDUCER_ROLE,
     ROLE_VARIABLE,
+    TOTALS_VARIABLE,
     parse_cached_stripe,
 )
 from burstmesh.worker.status_lines import (
@@ -95,6 +97,7 @@ class Pilot:
         """Those that exceeded their cap. The next workers report them to the peer."""
         self._is_revoked = False
         self._has_cpu_set = config.worker_cpus >= 1
+        self._core_count = max(1, settings.worker_count) * config.worker_cpus
         self._memory_claim = MemoryClaim()
         self._available_bytes = math.inf
         """The minimum so far. It never rises, since a change of roles can restart all workers."""
@@ -103,6 +106,10 @@ class Pilot:
         self._planned_roles: tuple[str, ...] = ()
         self._roles: dict[str, str] = {}
         """By the id of each running process."""
+        self._total_locations: dict[str, str] = {}
+        """By the id of each aggregator that is being launched."""
+        self._plan_count = 0
+        """How often the aggregators' memory plans may have changed."""
         self._reconnection = asyncio.Event()
         """Set, and replaced, when the peer accepts this pilot's link."""
         self._peer_answer = asyncio.Event()
@@ -153,6 +160,8 @@ class Pilot:
         role = self._roles.get(worker_id, "")
         if role := _ROLES_BESIDE_CACHES.get(role, role) if self._has_caches() else role:
             environment[ROLE_VARIABLE] = role
+        if location := self._total_locations.pop(worker_id, None):
+            environment[TOTALS_VARIABLE] = location
         return environment
 
     def _has_caches(self) -> bool:
@@ -201,8 +210,13 @@ class Pilot:
             health.handle_status(status, self._runtime.get_time())
 
     async def _run_slot(self, role: str) -> WorkerExit:
-        """Keep one process running. `role` is empty for a worker."""
+        """Keep one process running. `role` is empty for a worker.
+
+        An aggregator's slot holds its segment of totals, which so outlasts a kill. After a failure
+        or a change of the plan, the next process gets a new one.
+        """
         backoff_s, health = MIN_BACKOFF_S, SlotHealth()
+        segments: dict[int, LinuxSharedFile] = {}
         # An aggregator is of no use to a host whose workers all fail.
         is_required = not (role and self._settings.worker_count)
         if is_required:
@@ -214,6 +228,10 @@ class Pilot:
                     await self._has_host_plan.wait()
             worker_id = f"{role or 'pilot'}-{next(self._new_ids)}"
             self._roles[worker_id], started_at = role, self._runtime.get_time()
+            if role == AGGREGATOR_ROLE and self._settings.worker_count:
+                if self._plan_count not in segments:
+                    segments = {self._plan_count: LinuxSharedFile.create_empty("totals-")}
+                self._total_locations[worker_id] = segments[self._plan_count].location
             reconnection = self._reconnection
             reason = await self._supervise_worker(worker_id, health)
             now = self._runtime.get_time()
@@ -225,6 +243,7 @@ class Pilot:
                     raise InputError(REVOKED_REASON)
                 return WorkerExit("error", reason.detail or "no worker has completed an attempt")
             if reason.kind not in ("exited", "killed"):
+                segments.clear()
                 self._warn_once("worker", f"a worker failed: {reason.detail}", worker_id)
             if reason.kind == "killed" or now - started_at > HEALTHY_LIFETIME_S:
                 backoff_s = MIN_BACKOFF_S
@@ -243,6 +262,8 @@ class Pilot:
                 had_caches, previous_roles = self._has_caches(), self._planned_roles
                 await self._adopt_plan(plan)
                 self._has_host_plan.set()
+                is_new = previous_plan not in (None, plan) or had_caches != self._has_caches()
+                self._plan_count += is_new
                 counts = Counter(self._planned_roles)
                 counts[AGGREGATOR_ROLE] -= settings.has_aggregator
                 # The processes of a second version stay, since an open step may use them, unless
@@ -323,7 +344,7 @@ class Pilot:
             self._peer_answer.clear()
             address, credential = self._settings.peer_address, self._credential.current
             handlers = (self._end_backoffs, self._host_plans.put_nowait, self._handle_pause)
-            client = PilotClient(address, credential, *handlers)
+            client = PilotClient(address, credential, *handlers, self._core_count)
             try:
                 result = await self._poll_client(client)
             finally:
