@@ -1,11 +1,17 @@
-"""The attempts' terms in an assignment's totals: their checksums, producers and norms."""
+"""The attempts' terms in an assignment's totals: their checksums, producers and norms.
 
+This is plain Python, since NumPy would release the GIL several times for each chunk.
+"""
+
+import heapq
+import math
 from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from burstmesh.pool.sources import Assignment, Attempt
+from burstmesh.training.codec import CHECKSUM_MODULUS
 from burstmesh.training.norm_summary import LARGEST_TERM_COUNT, NormSummary, TermNorm
 from burstmesh.training.record import hash_bytes
 
@@ -18,11 +24,8 @@ class AssignmentTerms:
         self._tokens_digest = hash_bytes(assignment.tokens.tobytes())
         self.producers: dict[int, list[Attempt]] = {}
         """By gradient index."""
-        shape = (assignment.gradient_indices.bit_length(), len(assignment.indices))
-        self._checksums = np.zeros(shape, np.uint64)
-        """Each term's checksum is in the column of its first shard."""
-        self._is_boundary = np.zeros((shape[0], shape[1] + 1), bool)
-        """Whether a term begins or ends before that column."""
+        self._checksums: dict[int, dict[int, int]] = {}
+        """By gradient index, and by the first shard of each term."""
 
     @property
     def is_complete(self) -> bool:
@@ -37,34 +40,32 @@ class AssignmentTerms:
         if len(producers) < len(terms):
             return None
         ranges = [attempt.task.indices for attempt in producers]
-        columns = [indices.start - self.assignment.indices.start for indices in ranges]
-        self._checksums[gradient_index, columns] = terms["checksum"]
-        self._is_boundary[gradient_index, [*columns, -1]] = True
+        norms, checksums = terms["norm"].tolist(), terms["checksum"].tolist()
+        self._checksums[gradient_index] = {
+            indices.start: checksum for indices, checksum in zip(ranges, checksums, strict=True)
+        }
         self.producers[gradient_index] = producers
         self.chunks |= 1 << gradient_index
-        norms, checksums = terms["norm"], terms["checksum"]
         largest = (
-            TermNorm(float(norms[i]), ranges[i].start, ranges[i].stop, int(checksums[i]))
-            for i in norms.argsort()[::-1][:LARGEST_TERM_COUNT].tolist()
+            TermNorm(norms[i], ranges[i].start, ranges[i].stop, checksums[i])
+            for i in heapq.nlargest(LARGEST_TERM_COUNT, range(len(norms)), norms.__getitem__)
             if norms[i]
         )
-        log_sum = float(terms["log_sum"].sum())
-        return NormSummary(int(terms["weight"].sum()), log_sum, tuple(largest))
+        log_sum = math.fsum(terms["log_sum"].tolist())
+        return NormSummary(sum(terms["weight"].tolist()), log_sum, tuple(largest))
 
     def add_checksums(self, gradient_indices: list[int], indices: range) -> dict[int, int]:
         """Return the checksum of each chunk's sum over `indices`, by gradient index.
 
         It omits the chunks that an attempt with more shards produced before its task was split.
         """
-        start, stop = (
-            index - self.assignment.indices.start for index in (indices.start, indices.stop)
-        )
-        rows = [
-            i
-            for i in gradient_indices
-            if self._is_boundary[i, start] and self._is_boundary[i, stop]
-        ]
-        return dict(zip(rows, self._checksums[rows, start:stop].sum(axis=1).tolist(), strict=True))
+        is_last = indices.stop == self.assignment.indices.stop
+        return {
+            index: sum(checksums.get(shard, 0) for shard in indices) % CHECKSUM_MODULUS
+            for index in gradient_indices
+            if indices.start in (checksums := self._checksums.get(index, {}))
+            and (is_last or indices.stop in checksums)
+        }
 
     def are_tokens_intact(self) -> bool:
         return hash_bytes(self.assignment.tokens.tobytes()) == self._tokens_digest
