@@ -32,6 +32,7 @@ class HostSettings:
     worker_count: int = 3
     worker_memory: str = "256MiB"
     accepts_connections: bool = True
+    faults: str = "none"
 
 
 def set_quota(cgroup: Cgroup, cores: float | None) -> None:
@@ -90,6 +91,7 @@ class Host:
         } | ({} if settings.accepts_connections else {"BURSTMESH_PORTS": "none"})
         options = [f"--workers={settings.worker_count}", f"--event-log={self._events_path}"]
         options += [f"--worker-memory={settings.worker_memory}", "--enforcement=rlimit"]
+        options.append(f"--faults={settings.faults}")
         command = [*self._command_prefix, *self._command, *options]
         self._process = start_child(command, path.with_suffix(".log"), environment)
 
