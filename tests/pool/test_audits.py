@@ -103,6 +103,20 @@ def test_a_sample_adds_no_round_if_the_shards_fill_the_cores(shard_count, has_sp
     assert max(durations_s[2:]) < 1.05 * SHARD_S * (shard_count + 1) / 4
 
 
+@pytest.mark.parametrize("has_spares", [False, True])
+def test_a_sample_adds_no_round_to_a_full_pool_with_threads_that_never_idles(has_spares):
+    plan = {"max_shards": 1, "max_threads": 8}
+    simulated = PilotPool(16, [8, 8], audit_fraction=1 / 16, plan=plan)
+    for machine in simulated.machines if has_spares else ():
+        simulated.start_worker(machine)
+    durations_s = []
+    for _ in range(5):
+        durations_s.append(simulated.run_step())
+        simulated.advance_time(1)
+    assert simulated.counters["audit_match"] == 5
+    assert max(durations_s[2:]) < (1.2 if has_spares else 1.3) * SHARD_S
+
+
 def test_samples_continue_when_the_idle_time_of_a_pool_ends():
     simulated = PilotPool(4, [2, 2], audit_fraction=1 / 4)
     for idle_s in [3 * SHARD_S] * 3 + [1] * 4:

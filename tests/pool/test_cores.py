@@ -2,7 +2,7 @@
 
 import pytest
 
-from burstmesh.pool.scheduling.threads import divide_threads, prefer_late_attempts
+from burstmesh.pool.scheduling.threads import divide_cores
 from tests.support.pool_simulation import SHARD_S, create_warm_pool
 
 CORE_COUNT = 4
@@ -82,35 +82,23 @@ def test_a_worker_that_stays_slow_is_replaced():
     assert simulated.counters["move"] <= 2
 
 
-def test_idle_cores_go_to_the_attempts_that_would_end_last():
-    assert divide_threads([1.0, 0.5, 0.1], 7, 8) == [4, 2, 1]
-    assert divide_threads([1.0, 0.5], 64, 8) == [8, 8]
-    assert divide_threads([1.0, 0.5, 0.1], 8, 1) == [1, 1, 1]
-    assert divide_threads([], 8, 8) == []
-
-
 @pytest.mark.parametrize(
-    ("works", "late_indices", "expected"),
+    ("works", "core_count", "expected"),
     [
-        ([0.5] * 5, range(5), [1] * 5),
-        ([0.06, 0.01, 0.01, 0.01], range(4), [1] * 4),
-        ([0.9, 0.5, 0.4, 0.5], range(4), [2, 1, 0, 1]),
-        ([0.9, 0.5, 0.4, 0.45, 0.5], range(5), [2, 1, 0, 0, 1]),
-        ([0.9, 0.5, 0.4, 0.5], range(1, 4), [1] * 4),
+        ([0.5] * 4, 4, [1] * 4),
+        ([0.6, 0.5, 0.5, 0.5], 4, [1] * 4),
+        ([0.06, 0.01, 0.01, 0.01], 4, [1] * 4),
+        ([0.7, 0.5, 0.4, 0.5], 4, [2, 1, 0, 1]),
+        ([0.7, 0.5, 0.4, 0.45, 0.5], 4, [2, 1, 0, 0, 1]),
+        ([0.95] + [0.4] * 7, 8, [4] + [1] * 4 + [0] * 3),
+        ([1.0, 0.1, 0.1, 0.2], 4, [2, 1, 1, 0]),
+        ([0.6, 0.5], 7, [4, 3]),
+        ([1.0, 0.5], 64, [8, 8]),
+        ([], 8, []),
     ],
 )
-def test_only_an_attempt_far_behind_gets_the_cores_of_others(works, late_indices, expected):
-    counts = divide_threads(works, 4, 8)
-    prefer_late_attempts(works, counts, late_indices, 4, 8)
-    assert counts == expected
-
-
-@pytest.mark.parametrize(("retry_work", "thread_count"), [(0.65, 1), (0.75, 2), (0.95, 4)])
-def test_a_retry_gets_threads_in_proportion_to_its_lag(retry_work, thread_count):
-    works, counts = [retry_work] + [0.6] * 7, [1] * 8
-    prefer_late_attempts(works, counts, range(8), 8, 8, retry_indices=[0])
-    assert counts[0] == thread_count
-    assert counts.count(0) == thread_count - 1
+def test_cores_go_to_the_least_advanced_attempts(works, core_count, expected):
+    assert divide_cores(works, core_count, max_threads=8, max_lag=0.15) == expected
 
 
 def test_a_retry_has_threads_before_its_first_report():

@@ -77,9 +77,10 @@ def test_hosts_get_attempts_according_to_their_cores_and_their_speed():
     slow_machine = simulated.launcher.machines[0]
     slow_machine.cost_factor = 1.75
     simulated.run_step()
-    machines = [worker.machine for worker in start_step(simulated)]
+    assert simulated.run_step() < 1.1 * 1.75 * SHARD_S
+    attempts = simulated.pool.step.scheduler.attempts.values()
+    machines = [simulated.get_worker(attempt.worker).machine for attempt in attempts]
     assert [machines.count(machine) for machine in simulated.launcher.machines] == [4, 7, 7]
-    assert simulated.finish_step() < 1.1 * 1.75 * SHARD_S
 
 
 def test_one_straggler_does_not_lower_the_reported_speed_of_a_pool_of_two():

@@ -256,8 +256,7 @@ class PoolStep:
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
     def _defers_samples(self) -> bool:
-        task_s = self._pool.estimator.median_task_duration_s
-        return self._pool.rotation.can_defer_samples(self.step_id.step, task_s)
+        return self._pool.rotation.can_defer_samples(self._pool.estimator.median_task_duration_s)
 
     def _start_repetitions(self) -> None:
         """A sample takes neither a worker that a retry may need, nor one that holds sums."""
@@ -275,7 +274,8 @@ class PoolStep:
             return
         idle = [w for w in idle if not scheduler.holds_open_sums(w)]
         if is_deferred:
-            idle = [w for w in idle if len(get_works(w.cpu_set)) < w.cpu_set.core_count]
+            step = self.step_id.step
+            idle = [w for w in idle if len(get_works(w.cpu_set, step)) < w.cpu_set.core_count]
         self.auditor.start_repetitions(idle, is_awaited=False)
         self.requests.start_repetitions(idle, is_awaited=False)
 

@@ -26,10 +26,9 @@ class SampleRotation:
     def is_due(self) -> bool:
         return (self._credit_shards or 0) >= 1
 
-    def can_defer_samples(self, step: int, task_s: float) -> bool:
+    def can_defer_samples(self, task_s: float) -> bool:
         """Return whether a duplicate that begins after the last task is expected to finish."""
-        is_free = not (self.was_cancelled or self._context.overlaps_next_step(step))
-        return is_free and self.idle_s > _IDLE_TASK_COUNT * task_s
+        return not self.was_cancelled and self.idle_s > _IDLE_TASK_COUNT * task_s
 
     def add_shards(self, step: int, shard_count: int) -> None:
         """The first credit depends on `step`, so that restarts of the peer prevent no sample."""

@@ -1,27 +1,31 @@
 """Decides which CPU set computes each shard of one step, and when an attempt moves.
 
-Open shards stay in one queue, and are divided again whenever a worker could start one. One rule
-for moves covers stragglers, silent and hung workers, and slow links.
+One rule decides both: the last set should finish as early as possible. Open shards stay in one
+queue, and each dispatch divides them again into *quotas* with which all sets finish together. A set
+starts only what its cores can take, so the queue may grow or shrink at any time.
 
 A dispatch estimates each CPU set once. Each retry then updates only the sets that it changes.
 """
 
+import heapq
 import math
 from collections.abc import Collection, Iterable
-from itertools import islice
+from operator import attrgetter
 from statistics import median_low
 
 from burstmesh.pool.capacity import Throughput, divide_shards
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.scheduling.cpu_sets import CpuSetState, create_states, get_task_limits
 from burstmesh.pool.scheduling.estimates import Estimator
-from burstmesh.pool.scheduling.ranking import CpuSetRanking
 from burstmesh.pool.scheduling.scheduler import Scheduler
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.workers import WorkerManager
+from burstmesh.transfer.messages import CpuSet
 
 _MOVE_FACTOR = 1.5
 """A spare must be this much faster, and again for each earlier attempt, which bounds the moves."""
+_CANDIDATE_COUNT = 16
+"""A retry chooses among this many of the best idle sets, busy sets and launches each."""
 _WEIGHT_WAIT_TIMEOUTS = 3
 """A shorter wait for weights moves no attempt, since the probes need the flow to find its cause."""
 _SERVER_DELAY = 0.25
@@ -50,6 +54,10 @@ class Dispatcher:
         self._scheduler = scheduler
         self._step = scheduler.step
         self._servers: Collection[Worker] = ()
+        self._states: dict[CpuSet, CpuSetState] = {}
+        self._launches: list[Throughput] = []
+        """Both are valid within a dispatch."""
+        self._leveled_at = -math.inf
         self._median_remaining_s: float | None = None
         """Of the running attempts, once the current dispatch has needed it."""
 
@@ -60,19 +68,21 @@ class Dispatcher:
         """
         scheduler, self._servers = self._scheduler, servers
         scheduler.cancel_insufficient_attempts()
-        self._median_remaining_s = None
-        ranking = self._start_queued(reserved)
-        if scheduler.list_queued() and not ranking.has_spare:
+        self._states, self._median_remaining_s = {}, None
+        late_attempts = self._list_late_attempts()
+        if late_attempts or (scheduler.list_queued() and self._list_free_workers()):
+            self._start_queued(reserved)
+        if scheduler.list_queued() and not self._list_spares(1):
             connected_ids = {worker.name for worker in self._manager.connected.values()}
             self._manager.launches.repeat_overdue_launches(
                 connected_ids, self._estimator.median_task_duration_s
             )
-        if self._move_late_attempts(ranking) and scheduler.list_queued():
+        if self._move_late_attempts(late_attempts) and scheduler.list_queued():
             self._start_queued(reserved)
 
     def estimate_capacity(self) -> tuple[int, Throughput | None]:
         """Return the usable cores and, once a shard is timed, the estimate of an idle pool."""
-        states = self._create_states(self._manager.list_computing())
+        states = self._create_states(self._manager.list_computing()).values()
         core_count = sum(state.core_count for state in states)
         if not (states and self._estimator.median_shard_s):
             return core_count, None
@@ -83,7 +93,8 @@ class Dispatcher:
 
     def estimate_remaining_s(self) -> float:
         """Return the time until every task is computed. It is infinite if one has no worker."""
-        scheduler, states = self._scheduler, self._create_states(self._manager.list_computing())
+        scheduler = self._scheduler
+        states = self._create_states(self._manager.list_computing()).values()
         if not states:
             return math.inf
         # An attempt that is far later than a retry would be is about to move.
@@ -99,43 +110,57 @@ class Dispatcher:
             end_times.append(_estimate_end_s([s.get_throughput(work) for s in states], shard_count))
         return max(end_times, default=0.0)
 
-    def _create_states(self, workers: Collection[Worker] | None = None) -> list[CpuSetState]:
-        """Return the states of the CPU sets with only `workers`, or else with all workers."""
+    def _list_free_workers(self) -> list[Worker]:
+        return [*self._scheduler.list_idle(), *self._scheduler.list_releasable()]
+
+    def _create_states(self, workers: Collection[Worker]) -> dict[CpuSet, CpuSetState]:
         estimator, scheduler = self._estimator, self._scheduler
-        holders = scheduler.list_releasable()
         delays = {
             worker: estimator.estimate_start_s(worker)
             + (worker in self._servers or scheduler.holds_open_sums(worker))
             * _SERVER_DELAY
             * estimator.estimate_shard_s(worker)
-            for worker in (*scheduler.list_idle(), *holders)
+            for worker in self._list_free_workers()
         }
-        workers = scheduler.list_workers() if workers is None else workers
         return create_states(estimator, workers, self._step.step_id.step, delays)
 
-    def _start_queued(self, reserved: Worker | None) -> CpuSetRanking:
-        """Return the states of the CPU sets afterwards."""
-        states, tasks = self._create_states(), self._scheduler.list_queued()
-        for state in [state for state in states if reserved and reserved in state.idle]:
-            state.take_worker(1.0, reserved)
-        ranking = CpuSetRanking(states, self._estimate_launches(states))
+    def _list_spares(self, count: int) -> list[CpuSetState]:
+        """Return the sets with an idle worker that would end a further shard first."""
+        return _list_earliest(count, (state for state in self._states.values() if state.idle))
+
+    def _list_candidates(self, task: Task) -> list[CpuSetState]:
+        homes, states = _list_homes(task), self._states.values()
+        best = {
+            *self._list_spares(_CANDIDATE_COUNT),
+            *_list_earliest(_CANDIDATE_COUNT, (s for s in states if not s.idle)),
+            *_list_earliest(_CANDIDATE_COUNT, (s for s in states if s.memory_domain in homes)),
+        }
+        return [state for state in states if state in best]
+
+    def _start_queued(self, reserved: Worker | None) -> None:
+        tasks = self._scheduler.list_queued()
+        self._states = self._create_states(self._scheduler.list_workers())
+        self._launches = self._estimate_launches()
+        if reserved:
+            self._take_worker(reserved, 1.0)
         queued_count = _count_queued_shards(tasks)
         for task in [task for task in tasks if task.lost_workers]:
-            queued_count -= self._start_retry(task, ranking, queued_count)
+            queued_count -= self._start_retry(task, queued_count)
         new_tasks = [task for task in tasks if not task.lost_workers]
-        self._start_shards(new_tasks, ranking, states, list(ranking.launches))
-        return ranking
+        self._start_quotas(new_tasks, self._states.values(), range(len(self._launches)))
 
-    def _start_retry(self, task: Task, ranking: CpuSetRanking, queued_count: int) -> int:
+    def _start_retry(self, task: Task, queued_count: int) -> int:
         """Return by how many shards the queue has shrunk. `queued_count` includes `task`."""
-        homes, shard_count = _list_homes(task), len(task.indices)
-        for part in self._split_if_late(task, ranking.list_best(homes), queued_count):
-            states, launch_indices = ranking.list_best(homes), ranking.list_best_launches()
+        if not self._list_spares(1):
+            return 0
+        launches, shard_count = self._launches, len(task.indices)
+        for part in self._split_if_late(task, queued_count):
+            states = self._list_candidates(task)
+            indices = heapq.nsmallest(_CANDIDATE_COUNT, range(len(launches)), launches.__getitem__)
             if any(map(self._is_lone_spare, states)):
                 # A busy lone worker may stay occupied by sums that wait for this retry.
-                states, launch_indices = [s for s in states if s.idle or s.core_count > 1], []
-            started_count = self._start_shards([part], ranking, states, launch_indices)
-            shard_count -= len(part.indices) - started_count
+                states, indices = [s for s in states if s.idle or s.core_count > 1], []
+            shard_count -= len(part.indices) - self._start_quotas([part], states, indices)
         return shard_count
 
     def _is_lone_spare(self, state: CpuSetState) -> bool:
@@ -146,11 +171,9 @@ class Dispatcher:
             for w in state.idle
         )
 
-    def _split_if_late(
-        self, task: Task, states: list[CpuSetState], queued_count: int
-    ) -> list[Task]:
+    def _split_if_late(self, task: Task, queued_count: int) -> list[Task]:
         """Divide a retry's chunks among spares that are alone on a core, and so have no threads."""
-        scheduler, spares = self._scheduler, [state for state in states if state.idle]
+        scheduler, spares = self._scheduler, self._list_spares(_CANDIDATE_COUNT)
         has_spares = sum(state.core_count == 1 for state in spares) >= 2 * max(1, queued_count)
         # With complete audits, each part would take another spare.
         if not has_spares or len(task.indices) > 1 or self._context.config.audit_fraction == 1:
@@ -173,33 +196,26 @@ class Dispatcher:
         part_count = min(1 + late_count, spare_count // max(1, queued_count))
         return scheduler.split_chunks(task, part_count) if part_count > 1 else [task]
 
-    def _estimate_launches(self, states: list[CpuSetState]) -> dict[int, Throughput]:
-        if not (states and self._estimator.median_shard_s):
-            return {}
-        rate = 1 / (_MOVE_FACTOR * median_low(state.shard_s for state in states))
-        delays = self._manager.launches.estimate_delays()
-        return {index: Throughput(delay_s, rate) for index, delay_s in enumerate(delays)}
+    def _estimate_launches(self) -> list[Throughput]:
+        if not (self._states and self._estimator.median_shard_s):
+            return []
+        rate = 1 / (_MOVE_FACTOR * median_low(state.shard_s for state in self._states.values()))
+        return [Throughput(delay_s, rate) for delay_s in self._manager.launches.estimate_delays()]
 
-    def _start_on_worker(self, task: Task, worker: Worker, ranking: CpuSetRanking) -> None:
-        if (state := ranking.find_state(worker.cpu_set)) and worker in state.idle:
-            state.take_worker(self._scheduler.estimate_work(task), worker)
-            ranking.update_state(state)
-        self._scheduler.start_attempt(task, worker)
+    def _take_worker(self, worker: Worker, work: float) -> None:
+        if (state := self._states.get(worker.cpu_set)) and worker in state.idle:
+            state.take_worker(work, worker)
 
-    def _start_shards(
-        self,
-        tasks: list[Task],
-        ranking: CpuSetRanking,
-        states: list[CpuSetState],
-        launch_indices: list[int],
+    def _start_quotas(
+        self, tasks: list[Task], states: Collection[CpuSetState], launch_indices: Iterable[int]
     ) -> int:
         """Divide `tasks` among `states` and launches, and return the number of started shards.
 
         `tasks` are all tasks without an earlier attempt, or one with.
         """
-        if not (tasks and ranking.has_spare):
+        if not (tasks and any(state.idle for state in states)):
             return 0
-        launches, started_count = ranking.launches, 0
+        launches, started_count = self._launches, 0
         limits = get_task_limits(self._context, self._step.step_id.step)
         scheduler, is_retry = self._scheduler, bool(tasks[0].lost_workers)
         throughputs: dict[CpuSetState | int, Throughput] = {
@@ -225,7 +241,6 @@ class Dispatcher:
                 scheduler.start_attempt(task, key.take_worker(scheduler.estimate_work(task)))
                 count, started_count = count - len(task.indices), started_count + len(task.indices)
             key.reserve_cores(count, is_retry)
-            ranking.update_state(key)
         return started_count
 
     def _get_throughput(self, state: CpuSetState, task: Task) -> Throughput:
@@ -247,65 +262,93 @@ class Dispatcher:
         queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
         if task.is_summed_by_aggregator and self._estimator.max_threads > 1:
             # With threads, the transfer of its own sums takes longer than their computation.
-            queued += _GRADIENT_TRANSFER * 2 * task.needed.bit_count() / len(self._context.chunks)
+            queued += _GRADIENT_TRANSFER * task.needed.bit_count() / len(self._context.chunks)
         # A running total that one of its attempts cannot reach is computed again.
         queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
-        return state.get_throughput(work, (_REMOTE_DELAY * work + queued) * state.shard_s)
+        return state.get_throughput(
+            work, _REMOTE_DELAY * work * state.shard_s, queued * state.shard_s
+        )
 
-    def _move_late_attempts(self, ranking: CpuSetRanking) -> bool:
+    def _list_late_attempts(self) -> dict[Attempt, bool]:
+        """Return those that may move, and whether each has a cause of its own.
+
+        The others are late only with their CPU set. Once the queue is empty, the least advanced
+        one of each set is a candidate, once in a report interval.
+        """
+        estimator, scheduler, now = self._estimator, self._scheduler, self._context.get_time()
+        running = [t.role for t in scheduler.iterate_tasks() if t.role and t.needed]
+        running = [attempt for attempt in running if not attempt.task.is_audit]
+        late = {a: True for a in running if a.worker.report.requested_weights}
+        late |= dict.fromkeys(filter(estimator.is_impaired, running), True)
+        is_due = now >= self._leveled_at + estimator.report_interval_s
+        if is_due and all(task.lost_workers for task in scheduler.list_queued()):
+            self._leveled_at = now
+            running.sort(key=lambda a: (not a.task.lost_workers, a.remaining_work))
+            last_attempts = {a.worker.cpu_set: a for a in running if a not in late}
+            late |= dict.fromkeys(last_attempts.values(), False)
+        return late
+
+    def _move_late_attempts(self, attempts: dict[Attempt, bool]) -> bool:
         """Return whether any attempt has been cancelled."""
-        estimator, scheduler, has_moved = self._estimator, self._scheduler, False
-        queued_count = _count_queued_shards(scheduler.list_queued())
-        tasks = [t for t in scheduler.iterate_tasks() if t.role and t.needed and not t.is_audit]
+        estimator, has_moved, can_level = self._estimator, False, True
+        queued_count = _count_queued_shards(self._scheduler.list_queued())
+        spares = self._list_spares(_CANDIDATE_COUNT)
         # These are about to move too, so the first retries must leave them spares.
-        impaired = {t for t in tasks if t.role and estimator.is_in_outage(t.role.worker)}
-        for task in sorted(tasks, key=scheduler.estimate_remaining_s, reverse=True):
-            assert task.role
-            impaired.discard(task)
-            worker, remaining_s = task.role.worker, scheduler.estimate_remaining_s(task)
-            factor = _MOVE_FACTOR ** min(1 + len(task.lost_workers), 32)
+        outage_count = sum(estimator.is_in_outage(attempt.worker) for attempt in attempts)
+        has_weights = not any(attempt.worker.report.requested_weights for attempt in attempts)
+        for attempt in sorted(attempts, key=estimator.estimate_remaining_s, reverse=True):
+            task, worker, is_impaired = attempt.task, attempt.worker, attempts[attempt]
+            outage_count -= estimator.is_in_outage(worker)
+            if not (is_impaired or can_level):
+                continue
+            remaining_s = estimator.estimate_remaining_s(attempt)
+            # The estimates of a lone core, and those during a transfer of weights, are noisier.
+            is_leveling = has_weights and not (is_impaired or worker.is_lone)
+            factor = _MOVE_FACTOR ** min(len(task.lost_workers) + (not is_leveling), 32)
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
-            # A move that only balances the load delays the task's next sum, so it needs free cores.
-            usable = ranking.iterate_spares(needs_free_cores=not estimator.is_impaired(task.role))
-            throughputs = [self._get_throughput(s, task) for s in islice(usable, len(task.indices))]
+            throughputs = [self._get_throughput(s, task) for s in spares[: len(task.indices)]]
             has_spare = _estimate_end_s(throughputs, len(task.indices)) < limit_s
             if (
-                ranking.has_spare
+                spares
                 and not has_spare
-                and (supplied := self._find_supplied_spare(task.role, factor, ranking))
+                and (supplied := self._find_supplied_spare(attempt, factor))
             ):
-                self._cancel_attempt(task.role, remaining_s, ranking)
-                self._start_on_worker(task, supplied, ranking)
-                has_moved = True
+                self._cancel_attempt(attempt, remaining_s)
+                self._take_worker(supplied, self._scheduler.estimate_work(task))
+                self._scheduler.start_attempt(task, supplied)
+                has_moved, spares = True, self._list_spares(_CANDIDATE_COUNT)
                 continue
             if has_spare or (estimator.is_silent(worker) and task.parents):
-                if estimator.is_slow_again(worker):
+                if self._needs_replacement(worker):
                     self._manager.replace_worker(worker)
             elif not (
-                self._estimate_replacement_s(task.role) < limit_s
+                self._estimate_replacement_s(attempt) < limit_s
                 and self._manager.replace_worker(worker)
             ):
+                can_level &= is_impaired  # The step ends no sooner than this set.
                 continue
-            self._cancel_attempt(task.role, remaining_s, ranking)
-            has_moved = True
+            self._cancel_attempt(attempt, remaining_s)
             queued_count += len(task.indices)
-            queued_count -= self._start_retry(task, ranking, queued_count + len(impaired))
+            queued_count -= self._start_retry(task, queued_count + outage_count)
+            has_moved, spares = True, self._list_spares(_CANDIDATE_COUNT)
         return has_moved
 
-    def _cancel_attempt(self, attempt: Attempt, remaining_s: float, ranking: CpuSetRanking) -> None:
+    def _needs_replacement(self, worker: Worker) -> bool:
+        """Return whether `worker` is throttled again, or leaves its set without a spare."""
+        state, estimator = self._states.get(worker.cpu_set), self._estimator
+        lacks_spare = bool(state and not (state.idle or worker.is_lone))
+        return estimator.is_slow_again(worker) or (lacks_spare and estimator.is_throttled(worker))
+
+    def _cancel_attempt(self, attempt: Attempt, remaining_s: float) -> None:
         fields = self._estimator.describe_worker(attempt.worker)
         self._step.record_event("move", attempt.worker, remaining_s=remaining_s, **fields)
         self._scheduler.fail_attempt(attempt)
-        if previous := ranking.find_state(attempt.worker.cpu_set):
-            ranking.remove_state(previous)
+        if previous := self._states.pop(attempt.worker.cpu_set, None):
             workers = list(filter(self._manager.ready.__contains__, previous.workers))
             delays = {worker: previous.idle_delays[worker] for worker in previous.idle}
-            for state in create_states(self._estimator, workers, self._step.step_id.step, delays):
-                ranking.update_state(state)
+            self._states |= create_states(self._estimator, workers, self._step.step_id.step, delays)
 
-    def _find_supplied_spare(
-        self, attempt: Attempt, factor: float, ranking: CpuSetRanking
-    ) -> Worker | None:
+    def _find_supplied_spare(self, attempt: Attempt, factor: float) -> Worker | None:
         """For an attempt that waits for weights, return a spare that has all and ends it sooner.
 
         The attempt is expected to wait as long again. A spare without weights may share its cause.
@@ -315,7 +358,7 @@ class Dispatcher:
         delay_s = attempt.weight_wait_s - _WEIGHT_WAIT_TIMEOUTS * self._estimator.timeout_s
         if delay_s <= 0 or not attempt.worker.report.requested_weights:
             return None
-        for spare in ranking.iterate_spares():
+        for spare in self._list_spares(len(self._states)):
             for worker in spare.idle:
                 wait_s = self._estimate_weight_wait_s(worker, attempt.work)
                 if wait_s < math.inf:
@@ -346,6 +389,10 @@ class Dispatcher:
             return math.inf  # The workers that have not reported yet may be as slow.
         launch_s = self._manager.launches.median_launch_s
         return _MOVE_FACTOR * (launch_s + self._scheduler.estimate_work(task) * shard_s)
+
+
+def _list_earliest(count: int, states: Iterable[CpuSetState]) -> list[CpuSetState]:
+    return heapq.nsmallest(count, states, attrgetter("end_s"))
 
 
 def _list_homes(task: Task) -> set[str]:

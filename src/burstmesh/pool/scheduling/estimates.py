@@ -46,6 +46,7 @@ _MIN_OUTAGE_HOSTS = 16
 """An outage is the silence of an eighth of the workers, on at least this many hosts."""
 _TOTAL_TIMEOUTS = 3
 """A silent aggregator keeps its total this long, since its host's shards are lost with that."""
+_MAX_SAMPLE_INTERVALS = 3
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
 
@@ -311,7 +312,12 @@ class Estimator:
         if attempt.report is None or worker.is_lone or self.is_throttled(worker):
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
             return cpu_s * speedup / thread_count
-        busy_s = worker.report.busy_s - attempt.busy_s
+        # The rest of a long interval was a pause, which predicts nothing.
+        expected_s = (
+            (report.fraction - attempt.fraction) * attempt.work * (self.median_shard_s or 0)
+        )
+        max_busy_s = expected_s + _MAX_SAMPLE_INTERVALS * self.report_interval_s
+        busy_s = min(worker.report.busy_s - attempt.busy_s, max_busy_s)
         return busy_s * speedup * self._get_share(worker) / self._get_contention(worker)
 
     def handle_progress(self, attempt: Attempt) -> None:
@@ -347,7 +353,7 @@ class Estimator:
         """Return when the worker, which is not idle, can start another attempt."""
         if attempt:
             is_blocked = attempt.state == "blocked"
-            return self.estimate_remaining_s(attempt) + is_blocked * self._get_stall_s(attempt)
+            return self.estimate_remaining_s(attempt) + is_blocked * self.get_stall_s(attempt)
         return self._get_occupied_s(worker) + self.get_delay_s(worker)
 
     def _get_occupied_s(self, worker: Worker) -> float:
@@ -360,7 +366,7 @@ class Estimator:
     def is_stuck(self, worker: Worker, attempt: Attempt | None) -> bool:
         """Return whether the worker is frozen, or hangs in `attempt` or in a cancelled one."""
         if attempt:  # Each retry gets twice the time, since a stage may really take this long.
-            stall_s = self._get_stall_s(attempt) if attempt.state != "blocked" else 0.0
+            stall_s = self.get_stall_s(attempt) if attempt.state != "blocked" else 0.0
             hung_s = math.ldexp(stall_s, -len(attempt.task.lost_workers))
         else:
             hung_s = 0.0 if worker.report.attempts else self._get_occupied_s(worker)
@@ -446,10 +452,10 @@ class Estimator:
         return is_delayed or self.is_throttled(attempt.worker)
 
     def _get_attempt_delay_s(self, attempt: Attempt) -> float:
-        stall_s = self._get_stall_s(attempt) if attempt.state == "computing" else 0.0
+        stall_s = self.get_stall_s(attempt) if attempt.state == "computing" else 0.0
         return max(stall_s, self.get_delay_s(attempt.worker))
 
-    def _get_stall_s(self, attempt: Attempt) -> float:
+    def get_stall_s(self, attempt: Attempt) -> float:
         due_at = attempt.advanced_at + self.report_interval_s + self._common_delay_s
         return self._context.get_time() - due_at
 
@@ -468,5 +474,6 @@ class Estimator:
         return self._speeds[worker]
 
     def _get_contention(self, worker: Worker) -> float:
-        thread_count = sum(a.thread_count for a in self.get_remaining_works(worker.cpu_set))
+        attempts = self.get_remaining_works(worker.cpu_set)
+        thread_count = sum(a.thread_count for a in attempts if a.state != "blocked")
         return max(1.0, thread_count / worker.cpu_set.core_count)
