@@ -115,7 +115,9 @@ class RoleBuilder:
                 self._context, task.indices, addresses, attempt.lineage_id
             )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
-            checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
+            checkpoint = build_checkpoint_spec(
+                self._context, self._topology, self._estimator, attempt, address
+            )
         source = self._build_source(task, attempt, self._get_announced_chunks(attempt))
         return AttemptSpec(
             source,
