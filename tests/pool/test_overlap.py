@@ -62,7 +62,6 @@ def test_both_steps_together_have_fewer_shards_than_the_pool_has_cores():
 def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(worker_count):
     simulated = create_pool(3, "local", workers=worker_count, plan={"max_threads": CORE_COUNT})
     older, newer = start_two_steps(simulated)
-    simulated.advance_time(0.6 * SHARD_S)
     simulated.launcher.refuses_launches = True
     simulated.get_worker(next(iter(simulated.pool.steps[0].scheduler.running))).stop("killed")
     assert simulated.finish_step(step=older) < 1.25 * SHARD_S

@@ -101,3 +101,54 @@ def test_a_step_ends_if_every_pilot_dies_halfway_through_the_weights(host_count,
         limit_lifetime(worker)
     simulated.finish_step(max_stall_s=20 * transfer_s)
     assert len(machines) > 4 * host_count
+
+
+def create_functions(shard_count, worker_count):
+    profile = {"launch_s": 0.3, "leaf_probability": 1.0}
+    return create_warm_pool(shard_count, workers=worker_count, profile=profile)
+
+
+def list_first_attempt_specs(simulated):
+    """Run a step, and return the checkpoint specifications of attempts without a predecessor."""
+    specs = []
+
+    def record_specs(worker, link, message):
+        for spec in getattr(message, "attempts", ()):
+            attempt = simulated.pool.step.scheduler.attempts.get(spec.source.role_id)
+            if attempt and spec.checkpoint and not attempt.task.lost_workers:
+                specs.append(spec.checkpoint)
+
+    simulated.launcher.on_message = record_specs
+    simulated.run_step()
+    assert specs
+    return specs
+
+
+def test_first_attempts_save_every_boundary_while_the_workers_die_young():
+    simulated = create_functions(8, 4)
+
+    def limit_lifetime(worker, lifetime_s=1.5 * SHARD_S):
+        worker.process.call_later(lifetime_s, lambda: worker.stop("killed"))
+
+    simulated.launcher.on_start = limit_lifetime
+    for index, worker in enumerate(list(simulated.launcher.workers.values()), 1):
+        limit_lifetime(worker, 0.3 * index * SHARD_S)
+    simulated.run_step()
+    assert simulated.counters["death"] >= 4
+    for spec in list_first_attempt_specs(simulated):
+        assert (spec.address, spec.interval_s, spec.includes_activations) == (None, 0, True)
+    simulated.launcher.on_start = lambda worker: None
+    for _ in range(3):
+        simulated.run_step()
+    assert not any(spec.includes_activations for spec in list_first_attempt_specs(simulated))
+
+
+def test_the_loss_of_one_host_is_no_sign_of_short_lifetimes():
+    simulated = create_warm_pool(8, workers=8, profile={"workers_per_machine": 4})
+    simulated.start_step()
+    simulated.advance_time(SHARD_S / 2)
+    simulated.launcher.remove_machine(simulated.launcher.machines[0])
+    simulated.wait_until(lambda: simulated.counters["retry"])
+    assert simulated.counters["death"] == 4
+    assert not simulated.pool.estimator.has_short_lifetimes
+    simulated.finish_step()

@@ -242,7 +242,7 @@ class PoolStep:
         is_paused = request_mode is RequestMode.PAUSED
         self.groups.route_tasks(is_paused)
         self.collector.update_inputs(scheduler.assignments, request_mode)
-        assign_holders(self._context, self.topology, tasks, self._pool.estimator.running)
+        assign_holders(self._context, self.topology, self._pool.estimator, tasks)
         self.has_queued_tasks = bool(scheduler.list_queued())
         self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
         self.relays.update_workers(self._members)

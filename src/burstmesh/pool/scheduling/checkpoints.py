@@ -7,6 +7,7 @@ from collections.abc import Collection, Sequence
 
 from burstmesh.pool.context import PoolContext, Worker
 from burstmesh.pool.domains import is_same_domain
+from burstmesh.pool.scheduling.estimates import Estimator
 from burstmesh.pool.sources import Attempt, Task
 from burstmesh.pool.topology import Topology
 from burstmesh.transfer.messages import CheckpointSpec, Host
@@ -16,8 +17,10 @@ _MAX_DEATHS = 2
 worker lives as long as one shard takes."""
 
 
-def saves_every_boundary(task: Task) -> bool:
-    return task.death_count >= _MAX_DEATHS
+def _saves_every_boundary(topology: Topology, estimator: Estimator, attempt: Attempt) -> bool:
+    """A small pool whose workers die young does not wait for the deaths in each task."""
+    is_exposed = estimator.has_short_lifetimes and topology.is_small(attempt.worker)
+    return is_exposed or attempt.task.death_count >= _MAX_DEATHS
 
 
 class _HolderQueue:
@@ -64,7 +67,7 @@ class _HolderQueue:
 
 
 def assign_holders(
-    context: PoolContext, topology: Topology, tasks: Sequence[Task], running: Collection[Worker]
+    context: PoolContext, topology: Topology, estimator: Estimator, tasks: Sequence[Task]
 ) -> None:
     """Give each running task a holder.
 
@@ -86,7 +89,7 @@ def assign_holders(
         for worker in topology.servers
         if worker.registration.is_aggregator and context.plan.max_threads > 1
     }
-    queue = _HolderQueue(candidates, loads, running)
+    queue = _HolderQueue(candidates, loads, estimator.running)
     for task in tasks:
         if (
             not task.role
@@ -95,7 +98,9 @@ def assign_holders(
         ):
             continue
         worker, holder = task.role.worker, None
-        if not (saves_every_boundary(task) or topology.is_direct(worker)):
+        if not (
+            _saves_every_boundary(topology, estimator, task.role) or topology.is_direct(worker)
+        ):
             aggregator = None if task.lost_workers else local.get(worker.memory_domain)
             current = task.checkpoint_holders[0] if task.checkpoint_holders else None
             if current and (current in candidates or current is aggregator):
@@ -111,11 +116,15 @@ def assign_holders(
 
 
 def build_checkpoint_spec(
-    context: PoolContext, topology: Topology, attempt: Attempt, address: str | None
+    context: PoolContext,
+    topology: Topology,
+    estimator: Estimator,
+    attempt: Attempt,
+    address: str | None,
 ) -> CheckpointSpec:
     """The best interval is proportional to the root of the speed at which a retry repeats work."""
     worker, (holder,) = attempt.worker, attempt.task.checkpoint_holders
-    is_urgent = saves_every_boundary(attempt.task)
+    is_urgent = _saves_every_boundary(topology, estimator, attempt)
     is_local = (
         holder.memory_domain == worker.memory_domain if holder else topology.is_beside_peer(worker)
     )

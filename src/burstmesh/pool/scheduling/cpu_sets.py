@@ -62,6 +62,7 @@ class CpuSetState:
         self._worker_count = len(workers)
         earlier = [a for a in works if a.step < step and a.task.is_awaited and a.state != "blocked"]
         is_ending = sum(works[a] for a in earlier) < _HANDOVER_S * self.shards_per_s
+        self._earlier_count = len(earlier)
         self._earlier_thread_count = 0 if is_ending else len(earlier) * (max_threads - 1)
         """The further cores that the attempts of an earlier step can use."""
         self.idle_delays = idle_delays
@@ -107,7 +108,7 @@ class CpuSetState:
         work, idle_count = shard_count + self.work, len(self.idle)
         size = max(1, min(limits.preferred, int(work / self.core_count)))
         task_count = math.ceil(shard_count / size)
-        is_due = work <= self.core_count and not self._earlier_thread_count
+        is_due = work <= self.core_count and not self._earlier_count
         if self._worker_count == idle_count < task_count < 2 * self.core_count:
             size, is_due = limits.largest, shard_count <= limits.largest * idle_count
         if not (is_urgent or is_due):

@@ -295,15 +295,16 @@ class Dispatcher:
         spares = self._list_spares(_CANDIDATE_COUNT)
         # These are about to move too, so the first retries must leave them spares.
         outage_count = sum(estimator.is_in_outage(attempt.worker) for attempt in attempts)
-        has_weights = not any(attempt.worker.report.requested_weights for attempt in attempts)
+        # Only threads make up for a wrong move, and not while the weights set the pace.
+        lacks_weights = any(attempt.worker.report.requested_weights for attempt in attempts)
+        can_catch_up = estimator.max_threads > 1 and not lacks_weights
         for attempt in sorted(attempts, key=estimator.estimate_remaining_s, reverse=True):
             task, worker, is_impaired = attempt.task, attempt.worker, attempts[attempt]
             outage_count -= estimator.is_in_outage(worker)
             if not (is_impaired or can_level):
                 continue
             remaining_s = estimator.estimate_remaining_s(attempt)
-            # The estimates of a lone core, and those during a transfer of weights, are noisier.
-            is_leveling = has_weights and not (is_impaired or worker.is_lone)
+            is_leveling = can_catch_up and not (is_impaired or worker.is_lone)
             factor = _MOVE_FACTOR ** min(len(task.lost_workers) + (not is_leveling), 32)
             limit_s = (remaining_s - estimator.timeout_s / 4) / factor
             throughputs = [self._get_throughput(s, task) for s in spares[: len(task.indices)]]

@@ -46,6 +46,10 @@ _MIN_OUTAGE_HOSTS = 16
 """An outage is the silence of an eighth of the workers, on at least this many hosts."""
 _TOTAL_TIMEOUTS = 3
 """A silent aggregator keeps its total this long, since its host's shards are lost with that."""
+_MIN_OUTCOME_COUNT = 16
+_SHORT_LIFETIME_SHARE = 1 / 4
+_MIN_DEAD_HOSTS = 3
+"""Lifetimes are short if that share of the latest attempts has died, on this many hosts."""
 _MAX_SAMPLE_INTERVALS = 3
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
@@ -94,6 +98,9 @@ class Estimator:
         """The attempts of all steps."""
         self.presumed_silent: list[Worker] = []
         """The idle workers that the latest update counts into an outage. Each needs a probe."""
+        self.has_short_lifetimes = False
+        self._outcomes: deque[str | None] = deque()
+        """For each of the latest attempts, its memory domain if its worker died in it."""
         self._has_outage = False
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
@@ -183,6 +190,11 @@ class Estimator:
         )
         self._common_delay_ends_at = now + self._common_delay_s
         self._detect_outage(workers, now)
+        while len(self._outcomes) > max(_MIN_OUTCOME_COUNT, 2 * len(workers)):
+            self._outcomes.popleft()
+        deaths = list(filter(None, self._outcomes))
+        is_frequent = len(deaths) >= _SHORT_LIFETIME_SHARE * len(self._outcomes)
+        self.has_short_lifetimes = is_frequent and len(set(deaths)) >= _MIN_DEAD_HOSTS
 
     def _detect_outage(self, workers: Collection[Worker], now: float) -> None:
         """Idle workers owe no report, so those of an outage would take the roles of the others."""
@@ -242,6 +254,8 @@ class Estimator:
     def remove_attempt(self, attempt: Attempt) -> None:
         attempts = self._running[attempt.worker.cpu_set]
         del attempts[attempt], self.running[attempt.worker]
+        has_died = attempt.worker.link.close_reason is not None
+        self._outcomes.append(attempt.worker.memory_domain if has_died else None)
         self._works.pop(attempt.worker.cpu_set, None)
         if not attempts:
             del self._running[attempt.worker.cpu_set]
