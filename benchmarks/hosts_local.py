@@ -1,6 +1,7 @@
-"""One peer and three hosts of scaled-down cores, under the standard faults. One loses 30% a step.
+"""One peer and three real hosts under the standard faults. In each step one loses 30% of its CPU.
 
-It shows how far apart the hosts' last attempts end. Like `cliffs`, it needs cgroups v1.
+It shows how far apart the hosts' last attempts end. Like `cliffs`, it needs cgroups v1. Each host's
+core is a real one, since threads with a small CPU quota each are slower than a single thread.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from burstmesh.monitoring.timeline import TimelineEvent, read_timeline
 from burstmesh.testbed.schedule import FaultSchedule
 from burstmesh.testbed.worker_faults import STANDARD_FAULTS
 
-MODEL = {"family": "llama", "layers": 4, "width": 256, "heads": 4, "context_length": 2048}
+MODEL = {"family": "llama", "layers": 8, "width": 384, "heads": 6, "context_length": 4096}
 SLOW_HOST_SPEED = 0.7
 SHARDS_PER_CORE = 26 / 24
 WORKERS_PER_CORE = 11 / 8
@@ -47,17 +48,20 @@ def summarize_attempts(events: list[TimelineEvent]) -> Figures:
 
 def measure_hosts(arguments: argparse.Namespace, report: Report) -> None:
     core_count, host_count = arguments.host_cores, arguments.hosts
-    if core_count > get_core_count():
-        raise InputError(f"--host-cores {core_count} exceeds the {get_core_count()} usable cores")
-    faults = replace(STANDARD_FAULTS, step_seconds=arguments.step_seconds or 12.0)
+    if host_count * core_count > get_core_count():
+        raise InputError(
+            f"--hosts {host_count} with --host-cores {core_count} exceed the "
+            f"{get_core_count()} cores of this process"
+        )
+    faults = replace(STANDARD_FAULTS, step_seconds=arguments.step_seconds or 6.0)
     faults_path = arguments.directory / "hosts-local-faults.toml"
     schedule = FaultSchedule(seed=arguments.seed, workers=faults)
     faults_path.write_text(format_toml(schedule, FaultSchedule()))
     host = HostSettings(
         core_count=core_count,
-        compute_cores=core_count * arguments.core_share,
+        compute_cores=core_count,
         worker_count=round(WORKERS_PER_CORE * core_count),
-        worker_memory="384MiB",
+        worker_memory="768MiB",
         faults=str(faults_path),
     )
     sequences = arguments.sequences or round(SHARDS_PER_CORE * core_count * host_count)
@@ -89,7 +93,6 @@ if __name__ == "__main__":
     add = parser.add_argument
     add("--hosts", type=int, default=3, help="of the lab. A single one is not slowed")
     add("--host-cores", type=int, default=8, help="of each host")
-    add("--core-share", type=float, default=0.1, help="the CPU quota of each of those cores")
     add("--sequences", type=int, help="of one step, if not 26 for 24 cores")
     add("--python", default=sys.executable, help="of the peer and the pilots")
     run_scenario("hosts-local", parser, measure_hosts)
