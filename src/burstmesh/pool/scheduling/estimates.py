@@ -326,12 +326,11 @@ class Estimator:
         if attempt.report is None or worker.is_lone or self.is_throttled(worker):
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
             return cpu_s * speedup / thread_count
-        # The rest of a long interval was a pause, which predicts nothing.
-        expected_s = (
-            (report.fraction - attempt.fraction) * attempt.work * (self.median_shard_s or 0)
-        )
-        max_busy_s = expected_s + _MAX_SAMPLE_INTERVALS * self.report_interval_s
-        busy_s = min(worker.report.busy_s - attempt.busy_s, max_busy_s)
+        busy_s = worker.report.busy_s - attempt.busy_s
+        work = (report.fraction - attempt.fraction) * attempt.work
+        expected_s = work * (self.median_shard_s or 0.0)
+        if busy_s > expected_s + _MAX_SAMPLE_INTERVALS * self.report_interval_s:
+            busy_s = max(expected_s / speedup, self.report_interval_s)  # A pause predicts nothing.
         return busy_s * speedup * self._get_share(worker) / self._get_contention(worker)
 
     def handle_progress(self, attempt: Attempt) -> None:
