@@ -23,7 +23,7 @@ Schedule = Literal["cosine", "linear", "constant", "wsd"]
 DecayType = Literal["linear", "sqrt", "cosine"]
 SourceName = Annotated[str, msgspec.Meta(pattern=r"\A[\w.-]{1,64}\Z")]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-NumericsVersion = Literal[2, 3, 4, 5, 6]
+NumericsVersion = Literal[2, 3, 4, 5, 6, 7]
 GradientDelay = Annotated[int, msgspec.Meta(ge=0, le=1)]
 GradientResolution = Annotated[int, msgspec.Meta(ge=1, le=1024)]
 
@@ -39,7 +39,7 @@ NEW_LENGTH_SHIFT = 4
 MAX_QUANTUM_SHIFT = 16
 """Keeps the square of the finest quantum a normal float32."""
 
-NUMERICS_VERSION: NumericsVersion = 6
+NUMERICS_VERSION: NumericsVersion = 7
 """The version of new runs. It changes whenever a checksum would, for the same run config."""
 
 UNSTATED_NUMERICS_VERSION: NumericsVersion = 2
@@ -322,8 +322,8 @@ class RunConfig(Section, frozen=True, kw_only=True, dict=True):
     """With "int8", a 355M shard was 1.5 (AVX-512 BF16), 2.4 (VNNI) and 1.9 (AVX2) times as fast.
 
     It is off because long runs are untested, and a fine-tune ended outside the seeds' spread. It
-    needed 0 to 1% more tokens up to 124M parameters and 33M tokens. Use it for pretraining when
-    compute is the limit. See journal/int8-products.md.
+    needed 0 to 1% more tokens up to 124M parameters, and its 7 bits 1 to 2% more at 1M. Use it for
+    pretraining when compute is the limit. See journal/{int8,seven-bit}-products.md.
     """
     numerics_version: NumericsVersion = NUMERICS_VERSION
     model: ModelConfig

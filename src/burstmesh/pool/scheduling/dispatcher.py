@@ -260,11 +260,12 @@ class Dispatcher:
             and sibling.role.worker.memory_domain not in homes
         )
         queued = _GRADIENT_TRANSFER * queued_chunk_count / len(self._context.chunks)
-        if task.is_summed_by_aggregator and self._estimator.max_threads > 1:
+        if task.total and self._estimator.max_threads > 1:
             # With threads, the transfer of its own sums takes longer than their computation.
             queued += _GRADIENT_TRANSFER * task.needed.bit_count() / len(self._context.chunks)
         # A running total that one of its attempts cannot reach is computed again.
-        queued += sum(p.released_shard_count for p in task.parents if not p.accepts_remote_inputs)
+        if task.total and not task.total.accepts_remote_inputs:
+            queued += task.total.finished_shard_count
         return state.get_throughput(
             work, _REMOTE_DELAY * work * state.shard_s, queued * state.shard_s
         )
@@ -398,6 +399,8 @@ def _list_earliest(count: int, states: Iterable[CpuSetState]) -> list[CpuSetStat
 
 def _list_homes(task: Task) -> set[str]:
     """Return the memory domains that add the sums of `task`."""
+    if task.total:
+        return {task.total.domain}
     return {p.role.worker.memory_domain for p in task.parents if p.is_local and p.role}
 
 
