@@ -238,7 +238,7 @@ class PoolStep:
         is_paused = request_mode is RequestMode.PAUSED
         self.groups.route_tasks(is_paused)
         self.collector.update_inputs(scheduler.assignments, request_mode)
-        assign_holders(self._context, self.topology, tasks, self._pool.estimator.running)
+        assign_holders(self._context, self.topology, self._pool.estimator, tasks)
         self.has_queued_tasks = bool(scheduler.list_queued())
         self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
         self.relays.update_workers(self._members)
@@ -252,8 +252,7 @@ class PoolStep:
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
     def _defers_samples(self) -> bool:
-        task_s = self._pool.estimator.median_task_duration_s
-        return self._pool.rotation.can_defer_samples(self.step_id.step, task_s)
+        return self._pool.rotation.can_defer_samples(self._pool.estimator.median_task_duration_s)
 
     def _start_repetitions(self) -> None:
         """A sample takes neither a worker that a retry may need, nor one that holds sums."""
@@ -271,7 +270,8 @@ class PoolStep:
             return
         idle = [w for w in idle if not scheduler.holds_open_sums(w)]
         if is_deferred:
-            idle = [w for w in idle if len(get_works(w.cpu_set)) < w.cpu_set.core_count]
+            step = self.step_id.step
+            idle = [w for w in idle if len(get_works(w.cpu_set, step)) < w.cpu_set.core_count]
         self.auditor.start_repetitions(idle, is_awaited=False)
         self.requests.start_repetitions(idle, is_awaited=False)
 

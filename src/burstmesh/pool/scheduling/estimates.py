@@ -44,6 +44,11 @@ _MAX_COMMON_TIMEOUTS = 4
 """A delay of most hosts' reports is the peer's or its link's, for up to this many timeouts."""
 _MIN_OUTAGE_HOSTS = 16
 """An outage is the silence of an eighth of the workers, on at least this many hosts."""
+_MIN_OUTCOME_COUNT = 16
+_SHORT_LIFETIME_SHARE = 1 / 4
+_MIN_DEAD_HOSTS = 3
+"""Lifetimes are short if that share of the latest attempts has died, on this many hosts."""
+_MAX_SAMPLE_INTERVALS = 3
 _MIN_SAMPLE_S = 0.2
 """A few periods of a CPU quota."""
 
@@ -91,6 +96,9 @@ class Estimator:
         """The attempts of all steps."""
         self.presumed_silent: list[Worker] = []
         """The idle workers that the latest update counts into an outage. Each needs a probe."""
+        self.has_short_lifetimes = False
+        self._outcomes: deque[str | None] = deque()
+        """For each of the latest attempts, its memory domain if its worker died in it."""
         self._has_outage = False
         self._context = context
         self._workers: defaultdict[Worker, _WorkerEstimate] = defaultdict(_WorkerEstimate)
@@ -180,6 +188,11 @@ class Estimator:
         )
         self._common_delay_ends_at = now + self._common_delay_s
         self._detect_outage(workers, now)
+        while len(self._outcomes) > max(_MIN_OUTCOME_COUNT, 2 * len(workers)):
+            self._outcomes.popleft()
+        deaths = list(filter(None, self._outcomes))
+        is_frequent = len(deaths) >= _SHORT_LIFETIME_SHARE * len(self._outcomes)
+        self.has_short_lifetimes = is_frequent and len(set(deaths)) >= _MIN_DEAD_HOSTS
 
     def _detect_outage(self, workers: Collection[Worker], now: float) -> None:
         """Idle workers owe no report, so those of an outage would take the roles of the others."""
@@ -239,6 +252,8 @@ class Estimator:
     def remove_attempt(self, attempt: Attempt) -> None:
         attempts = self._running[attempt.worker.cpu_set]
         del attempts[attempt], self.running[attempt.worker]
+        has_died = attempt.worker.link.close_reason is not None
+        self._outcomes.append(attempt.worker.memory_domain if has_died else None)
         self._works.pop(attempt.worker.cpu_set, None)
         if not attempts:
             del self._running[attempt.worker.cpu_set]
@@ -310,6 +325,10 @@ class Estimator:
             cpu_s = report.cpu_s - (attempt.report.cpu_s if attempt.report else 0.0)
             return cpu_s * speedup / thread_count
         busy_s = worker.report.busy_s - attempt.busy_s
+        work = (report.fraction - attempt.fraction) * attempt.work
+        expected_s = work * (self.median_shard_s or 0.0)
+        if busy_s > expected_s + _MAX_SAMPLE_INTERVALS * self.report_interval_s:
+            busy_s = max(expected_s / speedup, self.report_interval_s)  # A pause predicts nothing.
         return busy_s * speedup * self._get_share(worker) / self._get_contention(worker)
 
     def handle_progress(self, attempt: Attempt) -> None:
@@ -345,7 +364,7 @@ class Estimator:
         """Return when the worker, which is not idle, can start another attempt."""
         if attempt:
             is_blocked = attempt.state == "blocked"
-            return self.estimate_remaining_s(attempt) + is_blocked * self._get_stall_s(attempt)
+            return self.estimate_remaining_s(attempt) + is_blocked * self.get_stall_s(attempt)
         return self._get_occupied_s(worker) + self.get_delay_s(worker)
 
     def _get_occupied_s(self, worker: Worker) -> float:
@@ -358,7 +377,7 @@ class Estimator:
     def is_stuck(self, worker: Worker, attempt: Attempt | None) -> bool:
         """Return whether the worker is frozen, or hangs in `attempt` or in a cancelled one."""
         if attempt:  # Each retry gets twice the time, since a stage may really take this long.
-            stall_s = self._get_stall_s(attempt) if attempt.state != "blocked" else 0.0
+            stall_s = self.get_stall_s(attempt) if attempt.state != "blocked" else 0.0
             hung_s = math.ldexp(stall_s, -len(attempt.task.lost_workers))
         else:
             hung_s = 0.0 if worker.report.attempts else self._get_occupied_s(worker)
@@ -436,10 +455,10 @@ class Estimator:
         return is_delayed or self.is_throttled(attempt.worker)
 
     def _get_attempt_delay_s(self, attempt: Attempt) -> float:
-        stall_s = self._get_stall_s(attempt) if attempt.state == "computing" else 0.0
+        stall_s = self.get_stall_s(attempt) if attempt.state == "computing" else 0.0
         return max(stall_s, self.get_delay_s(attempt.worker))
 
-    def _get_stall_s(self, attempt: Attempt) -> float:
+    def get_stall_s(self, attempt: Attempt) -> float:
         due_at = attempt.advanced_at + self.report_interval_s + self._common_delay_s
         return self._context.get_time() - due_at
 
@@ -458,5 +477,6 @@ class Estimator:
         return self._speeds[worker]
 
     def _get_contention(self, worker: Worker) -> float:
-        thread_count = sum(a.thread_count for a in self.get_remaining_works(worker.cpu_set))
+        attempts = self.get_remaining_works(worker.cpu_set)
+        thread_count = sum(a.thread_count for a in attempts if a.state != "blocked")
         return max(1.0, thread_count / worker.cpu_set.core_count)
