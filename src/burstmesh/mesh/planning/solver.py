@@ -1,6 +1,7 @@
 """Finds the division of chunks and shards with the shortest step in the `StepModel`."""
 
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -27,6 +28,8 @@ MIN_EXCLUSION_GAIN_S = 0.25
 """A pool is left out only for both gains. The model omits the fixed costs of a tiny step."""
 MIN_SHARE = 0.4
 """Any contributor sends a whole sum and can delay a step, so it needs this much of a full share."""
+SPARE_RATIO, MIN_SPARE_GAIN_S = 1.8, 1.0
+"""Pools rest only for that gain, and if the others could compute this multiple of the shards."""
 MAX_RETURN_LOAD = 0.85
 """A slower lab returns once it needs at most this share of a step, or shortens the step to it."""
 MAX_SHARE_RATIO = 2.0
@@ -48,9 +51,40 @@ class Shortfall(NamedTuple):
     batch_sequences: int
 
 
-def solve_step(labs: Labs, workload: Workload, possible_owners: Collection[str]) -> Division:
-    """A lab with cores gets no shards only if a small share would lengthen the step."""
+def solve_step(
+    labs: Labs,
+    workload: Workload,
+    possible_owners: Collection[str],
+    last_names: Collection[str] = (),
+) -> Division:
+    """Each contributor adds a whole sum to the exchange, so spare pools rest if that limits a step.
+
+    The latest plan's contributors, `last_names`, are preferred, since their pools have the weights.
+    """
     pools = [name for name, lab in labs.items() if lab.core_count] or list(labs)
+    full = _solve_for_pools(labs, workload, possible_owners, pools)
+    model = StepModel(labs, workload, full.shard_counts)
+    transfer_s = model.estimate_transfer_s(full.chunk_shares)
+    if transfer_s <= MIN_SPARE_GAIN_S or any(labs[name].uplink == math.inf for name in pools):
+        return full
+    limits = {n: model.estimate_cycle(n, transfer_s).count_shards(transfer_s) for n in pools}
+    is_reduced = 0 < len(last_names) < len(limits)
+    pools.sort(key=lambda n: -limits[n] * (SPARE_RATIO if n in last_names else 1))
+    totals = itertools.accumulate(map(limits.__getitem__, pools))
+    count = 1 + sum(total < SPARE_RATIO * workload.shard_count for total in totals)
+    count += is_reduced and count + 1 == len(last_names)  # Noise must not move shards.
+    if count >= len(full.shard_counts):
+        return full
+    reduced = _solve_for_pools(labs, workload, possible_owners, pools[:count])
+    full_s, reduced_s = (estimate_step_s(labs, workload, d) for d in (full, reduced))
+    min_gain_s = max(MIN_SPARE_GAIN_S, full_s * (MIN_GAIN if is_reduced else EXCLUSION_GAIN))
+    return reduced if reduced_s < full_s - min_gain_s else full
+
+
+def _solve_for_pools(
+    labs: Labs, workload: Workload, possible_owners: Collection[str], pools: list[str]
+) -> Division:
+    """A pool gets no shards only if a small share would lengthen the step."""
     while True:
         model = StepModel(labs, workload, pools)
         shares = divide_chunks(model, possible_owners)
@@ -88,14 +122,16 @@ def solve_with_hysteresis(
     labs: Labs, workload: Workload, possible_owners: Collection[str], last_names: Collection[str]
 ) -> Division:
     """A lab that barely keeps up would come and go with noise, so it returns only with a margin."""
-    best = solve_step(labs, workload, possible_owners)
+    best = solve_step(labs, workload, possible_owners, last_names)
     model = StepModel(labs, workload, best.shard_counts)
     step_s = estimate_step_s(labs, workload, best)
     times_s = {name: model.estimate_min_step_s(name) for name in best.shard_counts}
     slowest_s = max((times_s[name] for name in last_names if name in times_s), default=math.inf)
     limit_s = max(slowest_s, MAX_RETURN_LOAD * step_s)
     marginal = {n: labs[n]._replace(core_count=0) for n in times_s if times_s[n] > limit_s}
-    reduced = solve_step({**labs, **marginal}, workload, possible_owners) if marginal else best
+    if not marginal:
+        return best
+    reduced = solve_step({**labs, **marginal}, workload, possible_owners, last_names)
     return best if step_s < MAX_RETURN_LOAD * estimate_step_s(labs, workload, reduced) else reduced
 
 
