@@ -228,3 +228,34 @@ def test_an_unmeasured_lab_may_have_relayed_links_to_members_that_are_not_live_y
     peers = dict.fromkeys("abc", Heartbeat(speed=create_speed(25e6)))
     peers["d"] = Heartbeat(links=LinkReport(live_members=("a",), relay_names={"b": "a", "c": "a"}))
     assert estimate_labs(peers, 1)["d"].uplink == 25e6
+
+
+def create_small_labs(megabits_per_s):
+    """Each of sixteen pools computes 8 of 128 shards in 6.5 s."""
+    lab = create_lab(8, 6.5, megabits_per_s * 1e6 / 8)._replace(max_open_steps=2)
+    return {f"p{index:02}": lab for index in range(16)}
+
+
+def test_spare_pools_rest_only_while_the_exchange_limits_the_step():
+    labs = create_small_labs(200)
+    division, step_s = solve_labs(labs, shard_count=128, window=2)
+    equal = Division(dict.fromkeys(labs, 8), dict.fromkeys(labs, 1 / 16))
+    assert step_s < 0.9 * estimate_step_s(labs, create_workload(labs, 128, 2), equal)
+    assert max(division.shard_counts.values()) * 6.5 / 8 < 0.75 * step_s
+    assert not find_lagging_labs(labs, create_workload(labs, 128, 2), division)
+    for rate, shard_count in ((1000, 128), (200, 512)):
+        division, _ = solve_labs(create_small_labs(rate), shard_count=shard_count, window=2)
+        assert len(division.shard_counts) == 16
+
+
+def test_noise_does_not_exchange_working_and_resting_pools():
+    labs = create_small_labs(200)
+    workload = create_workload(labs, 128, 2)
+    names = solve_step(labs, workload, labs).shard_counts.keys()
+    for name in labs.keys() - names:
+        rate = 1.1 * labs[name].throughput.shards_per_s
+        labs[name] = labs[name]._replace(
+            throughput=labs[name].throughput._replace(shards_per_s=rate)
+        )
+    assert solve_step(labs, workload, labs, names).shard_counts.keys() == names
+    assert solve_step(labs, workload, labs).shard_counts.keys() != names
