@@ -70,10 +70,15 @@ def test_every_shard_and_chunk_is_given_once(labs, shard_count, gradient_bytes, 
 @pytest.mark.parametrize("window", [1, 2])
 @pytest.mark.parametrize("lab_count", [2, 4, 16, 64])
 @pytest.mark.parametrize("rate", [20, 200, 1000])
-def test_equal_labs_get_equal_work_on_any_links(rate, lab_count, window):
-    division, _ = solve_labs(create_labs(*[rate] * lab_count), window=window)
-    assert list(division.shard_counts.values()) == [128] * lab_count
-    assert list(division.chunk_shares.values()) == pytest.approx([1 / lab_count] * lab_count)
+def test_equal_labs_get_equal_work_unless_fewer_sums_shorten_the_step(rate, lab_count, window):
+    division, step_s = solve_labs(labs := create_labs(*[rate] * lab_count), window=window)
+    if window == 2 and (rate, lab_count) in ((20, 4), (20, 16), (20, 64), (200, 16), (200, 64)):
+        equal = Division(dict.fromkeys(labs, 128), dict.fromkeys(labs, 1 / lab_count))
+        assert step_s < 0.9 * estimate_step_s(labs, create_workload(labs, window=window), equal)
+        assert max(division.shard_counts.values()) - min(division.shard_counts.values()) <= 1
+    else:
+        assert list(division.shard_counts.values()) == [128] * lab_count
+        assert list(division.chunk_shares.values()) == pytest.approx([1 / lab_count] * lab_count)
 
 
 @pytest.mark.parametrize("window", [1, 2])

@@ -65,7 +65,7 @@ def solve_step(
     full = _solve_for_pools(labs, workload, possible_owners, pools)
     model = StepModel(labs, workload, full.shard_counts)
     transfer_s = model.estimate_transfer_s(full.chunk_shares)
-    if transfer_s <= MIN_SPARE_GAIN_S or any(labs[name].uplink == math.inf for name in pools):
+    if not transfer_s or any(labs[n].uplink == math.inf or labs[n].relay_names for n in pools):
         return full
     limits = {n: model.estimate_cycle(n, transfer_s).count_shards(transfer_s) for n in pools}
     is_reduced = 0 < len(last_names) < len(limits)
