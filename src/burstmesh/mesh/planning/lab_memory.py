@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from burstmesh.mesh.messages import Capacity, Heartbeat, SpeedReport
 
-RELAY_FAILOVER_S = 8.0
-"""A relayed link that closes is expected back, through another relay, within this time."""
+LINK_RETURN_S = 8.0
+"""Within this time, a silent link finds another relay, or a heartbeat passes a full queue."""
 
 
 class LabMemory:
@@ -29,21 +29,24 @@ class LabMemory:
             self._speeds[name] = heartbeat.speed
         self._relayed_names.setdefault(name, set()).update(links.relay_names)
 
-    def is_relayed(self, name: str, other_name: str) -> bool:
-        """Return whether these members have used a relay, to which a direct link falls back."""
-        names = self._relayed_names
-        return other_name in names.get(name, ()) or name in names.get(other_name, ())
+    def is_expected_back(self, *names: str) -> bool:
+        """Return whether this link has had a relay, or an end has a backlog for other members."""
+        return any(
+            self._relayed_names[name].intersection(names)
+            or set(self._heartbeats[name][1].speed.backlogged_members).difference(names)
+            for name in self._heartbeats.keys() & names
+        )
 
     def complete_peers(
         self, own_name: str, peers: Mapping[str, Heartbeat], now: float
     ) -> dict[str, Heartbeat]:
-        """Add the labs whose link to this peer is changing its relay, and what restarts erased."""
+        """Add the labs whose link to this peer is expected back, and what restarts erased."""
         failovers = {
             name: heartbeat
             for name, (received_at, heartbeat) in self._heartbeats.items()
             if name not in peers
-            and now - received_at < RELAY_FAILOVER_S
-            and self.is_relayed(name, own_name)
+            and now - received_at < LINK_RETURN_S
+            and self.is_expected_back(name, own_name)
             and any(name in other.links.live_members for other in peers.values())
         }
         return {n: self._restore_estimates(n, h) for n, h in sorted({**failovers, **peers}.items())}

@@ -26,7 +26,7 @@ from burstmesh.mesh.planning.delivery import (
     count_received_chunks,
     list_computed,
 )
-from burstmesh.mesh.planning.lab_memory import RELAY_FAILOVER_S, LabMemory
+from burstmesh.mesh.planning.lab_memory import LINK_RETURN_S, LabMemory
 from burstmesh.mesh.planning.peer_estimate import estimate_labs, estimate_workload
 from burstmesh.mesh.planning.plan_choice import PlanChoice, get_division
 from burstmesh.mesh.planning.repair import StepRepair, find_slow_contributors, find_slow_owners
@@ -224,7 +224,7 @@ class Planner:
 
     def _check_deliveries(self, plan: Plan, usable: Heartbeats, workload: Workload) -> set[str]:
         failovers = {
-            frozenset(link) for link in self._missing_since if self._memory.is_relayed(*link)
+            frozenset(link) for link in self._missing_since if self._memory.is_expected_back(*link)
         } - self._cut_links
         counts = count_owed_chunks(plan, workload.shard_count, usable)
         counts = {link: count for link, count in counts.items() if frozenset(link) not in failovers}
@@ -255,7 +255,7 @@ class Planner:
         self._cut_links = {
             frozenset(link)
             for link, since in self._missing_since.items()
-            if now - since > max(timeout_s, RELAY_FAILOVER_S * self._memory.is_relayed(*link))
+            if now - since > max(timeout_s, LINK_RETURN_S * self._memory.is_expected_back(*link))
         }
 
     def _is_settling(self, peers: Heartbeats, settling_s: float) -> bool:
