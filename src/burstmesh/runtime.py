@@ -119,6 +119,9 @@ class Link(Protocol):
         the one with the lowest `priority` next.
         """
 
+    def cancel_payloads(self, is_obsolete: Callable[[Priority], bool]) -> list[Priority]:
+        """Drop the matching payloads that have not begun, and return their priorities."""
+
     def get_statistics(self) -> LinkStatistics: ...
 
     def close(self) -> None:

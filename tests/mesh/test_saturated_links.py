@@ -73,3 +73,41 @@ def test_an_owner_receives_no_later_sum_while_a_step_waits_for_its_pool(transfer
     assert mesh.step == 1 and list_recipients() == {"p00", "p01"}
     labs[2].transfer_s = Lab.transfer_s
     mesh.run_steps(2)
+
+
+def create_saturated_mesh():
+    """Return the mesh, its leader, and another peer that has a backlog on all of its links."""
+    labs = [Lab(link_share=LINK_SHARE) for _ in range(5)]
+    mesh = ModelMesh(labs, 640, has_shared_links=True, gradient_delay=1)
+    mesh.run_steps(3)
+    leader, *_, peer = sorted(mesh.peers, key=lambda peer: not peer.node.consensus.is_leader)
+    reachable = leader.node.neighbors.reachable
+    assert mesh.world.run_until(lambda: len(reachable[peer.name].speed.backlogged_members) == 4, 99)
+    return mesh, leader, peer
+
+
+def test_busy_lab_that_only_the_leader_misses_for_six_seconds_keeps_its_work():
+    mesh, leader, peer = create_saturated_mesh()
+    plans = dict(leader.node.steps.get_plans())
+    mesh.network.cuts["full queue"] = {(leader.name, peer.name), (peer.name, leader.name)}
+    mesh.world.run_until(lambda: False, 6)
+    assert peer.name not in leader.node.neighbors.reachable
+    mesh.network.cuts.clear()
+    mesh.run_steps(2)
+    for step in (4, 5):
+        assert mesh.plans[step].assignments == plans[step].assignments
+        assert mesh.plans[step].owners == plans[step].owners
+
+
+def test_sums_of_moved_chunks_leave_the_queues_of_a_slow_link():
+    mesh, leader, peer = create_saturated_mesh()
+    peer.lab.link_share /= 20
+    plans = leader.node.steps.get_plans
+    assert mesh.world.run_until(
+        lambda: all(peer.name not in p.owners for p in plans().values()), 300
+    )
+    mesh.world.run_until(lambda: False, 2)
+    links = [k for k in mesh.network.open_links if k.remote.name == peer.name]
+    assert len(links) == 4
+    assert not [frame for k in links for frame in list(k.frames)[1:] if frame[3][1:2] == (False,)]
+    mesh.run_steps(3)

@@ -450,3 +450,19 @@ async def test_kernels_decrypt_unless_openssl_is_linked_statically(has_handle, m
     link.send(Note(2), payload := os.urandom(1_234_567))
     await wait_until(lambda: len(b.messages) == 2)
     assert bytes(b.messages[1][-1]) == payload and bool(record_sizes) != has_handle
+
+
+@run_on_loop
+async def test_cancelled_payloads_never_arrive_and_all_others_do():
+    a, b = Node(CREDENTIALS["a"]), Node(CREDENTIALS["b"])
+    link, cancelled = await a.connect(b, 2), []
+    for index in range(300):
+        link.send(Note(index), bytes(100_000), None, (index,))
+        if index % 10 == 9:
+            cancelled += link.cancel_payloads(lambda priority: priority[0] % 3 == 0)
+            await asyncio.sleep(0)
+    await wait_until(lambda: len(b.messages) + len(cancelled) == 300 and not link.queued_bytes)
+    assert sorted([(note.index,) for note, _ in b.messages] + cancelled) == [
+        (i,) for i in range(300)
+    ]
+    assert cancelled and all(index % 3 == 0 for (index,) in cancelled)

@@ -1,5 +1,7 @@
 """Peers behind real NATs train over punched links, and equal the reference."""
 
+import subprocess
+
 import pytest
 
 from benchmarks.harness import nat
@@ -66,6 +68,26 @@ def test_blocked_direct_path_falls_back_to_the_relay_before_the_link_times_out(d
         for text in outputs
     )
     wait_until(lambda: "no SYN has passed" in (get_status(b).members[0].punch_error or ""))
+    deployment.check_reference()
+
+
+def test_link_is_replaced_before_its_timeout_if_a_nat_forgets_one_stream(deployment):
+    _, peers, routers = start_labs(deployment, dict.fromkeys("ab", "dropping NAT"))
+    a, b = peers.values()
+    wait_until(lambda: list_punched(a) == ["b"] and list_punched(b) == ["a"])
+    wait_for_progress(a, b)
+    command = [*deployment.command_prefixes["a"], "ss", "-Htn", "state", "established"]
+    rows = map(str.split, subprocess.check_output(command, text=True).splitlines())
+    port = next(
+        local.rpartition(":")[2]
+        for *_, local, remote in rows
+        if remote.startswith("198.") and not remote.endswith(":7000")
+    )
+    nat.forget_connections(routers["a"], "--sport", port)
+    wait_until(lambda: any("closing the silent link" in peer.read_output() for peer in (a, b)))
+    wait_until(lambda: list_punched(a) == ["b"] and list_punched(b) == ["a"])
+    wait_for_progress(a, b)
+    assert not any("nothing received" in peer.read_output() for peer in (a, b))
     deployment.check_reference()
 
 

@@ -41,6 +41,12 @@ class SharedLink(SimulatedLink):
         frame, first_index = (head, bytes(payload), on_sent, priority), min(1, len(self.frames))
         return insort(self.frames, frame, first_index, key=itemgetter(3))
 
+    def cancel_payloads(self, is_obsolete):
+        removed = [frame for frame in list(self.frames)[1:] if is_obsolete(frame[3])]
+        self.frames = deque(f for f in self.frames if not any(f is other for other in removed))
+        self.queued_bytes -= sum(len(frame[1]) for frame in removed)
+        return [frame[3] for frame in removed]
+
     def get_statistics(self):
         statistics, other = super().get_statistics(), self.other_end
         return statistics._replace(

@@ -254,6 +254,7 @@ class AllReduce:
             self._receipts.pop(name, None)
         if now - self._active_at.get(name, now) > self._neighbors.timeout_s:
             self._reset_sent(name)
+        self._cancel_obsolete(name)
         self._send_due(name)
 
     def handle_link_close(self, name: str) -> None:
@@ -369,6 +370,16 @@ class AllReduce:
 
         if chunks or sums:
             self._jobs.submit_job((self.step_id.step,), are_intact, finish_check)
+
+    def _cancel_obsolete(self, name: str) -> None:
+        """Keep in the link's queue only what `_send_due` would send now."""
+        owned, own = (self._owners.get(n, ChunkSet()).mask for n in (name, self._neighbors.name))
+        needed = ~receipt.finished.mask if (receipt := self._receipts.get(name)) else -1
+        sum_mask = owned & needed & ~self._finished_mask if self._planned else 0
+        needed_masks = sum_mask, (owned | own) & needed
+        masks = self._sender.cancel_chunks(name, self.step_id.step, needed_masks)
+        for shards in (sent_masks := self._sent_masks[name]):
+            sent_masks[shards] &= ~masks[shards is None]
 
     def _send_to_all(self) -> None:
         for name in [self._neighbors.name, *self._neighbors.reachable]:

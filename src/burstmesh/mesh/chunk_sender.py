@@ -40,6 +40,18 @@ class ChunkSender:
             self._jobs.submit_job(_get_priority(message), encode, finish)
         self._recipients.setdefault(id(packed), []).append((name, message))
 
+    def cancel_chunks(self, name: str, step: int, needed_masks: tuple[int, int]) -> list[int]:
+        """Drop the queued sums and finished chunks outside `needed_masks`. Return their masks."""
+
+        def is_obsolete(priority: Priority) -> bool:
+            return priority[:1] == (step,) and not needed_masks[priority[1]] >> priority[2] & 1
+
+        link, masks = self._neighbors.get_link(name), [0, 0]
+        if link and link.queued_bytes:
+            for _, is_finished, index in link.cancel_payloads(is_obsolete):
+                masks[is_finished] |= 1 << index
+        return masks
+
     def _finish_coding(self, packed: Buffer, coded: Buffer | None) -> None:
         for name, message in self._recipients.pop(id(packed)):
             self._queue_payload(name, replace(message, is_coded=bool(coded)), coded or packed)

@@ -27,6 +27,7 @@ from burstmesh.net.frames import FrameParser, WireProtocol, encode_credential_up
 from burstmesh.net.sockets import (
     avoid_bbr,
     count_arrived_bytes,
+    count_retransmission_timeouts,
     find_network_host,
     is_local,
     measure_round_trip,
@@ -38,6 +39,9 @@ logger = logging.getLogger(__name__)
 
 MIN_BULK_PAYLOAD_BYTES = 1 << 14
 """A smaller payload costs less than passing it between threads."""
+
+MAX_RETRANSMISSION_TIMEOUTS = 4
+"""They take 3 s or more, and a full queue hardly drops one segment so often."""
 
 TICKS_PER_TIMEOUT = 5
 """Silence is counted in timer ticks, so that a pause of this process does not count."""
@@ -112,6 +116,12 @@ class SocketLink:
     def received_bytes(self) -> int:
         return self._final_received_bytes + sum(s.reader.byte_count for s in self.streams.values())
 
+    @property
+    def has_broken_stream(self) -> bool:
+        sockets = (stream.connection.socket for stream in self.streams.values())
+        counts = list(map(count_retransmission_timeouts, sockets)) or [0]
+        return min(counts) == 0 and max(counts) >= MAX_RETRANSMISSION_TIMEOUTS
+
     def add_connection(
         self, stream_index: int, connection: Connection, certificate: RemoteCertificate
     ) -> None:
@@ -182,6 +192,13 @@ class SocketLink:
             view = NO_BYTES if payload is None else memoryview(payload).cast("B")
             frame = Frame(self.protocol.encode_head(message, len(view)), view, on_sent)
             self._queue_frame(frame, priority)
+
+    def cancel_payloads(self, is_obsolete: Callable[[Priority], bool]) -> list[Priority]:
+        removed = self._payloads.remove_frames(is_obsolete)
+        self._payload_bytes -= sum(len(frame.payload) for _, frame in removed)
+        self._has_new_payloads = True  # A writer may have found the queue empty meanwhile.
+        self._schedule_flush()
+        return [priority for priority, _ in removed]
 
     def _queue_frame(self, frame: Frame, priority: Priority) -> None:
         byte_count = len(frame.payload)

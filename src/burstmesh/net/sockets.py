@@ -41,6 +41,8 @@ _TCP_NOTSENT_LOWAT, _IP_MINTTL, _IPV6_MINHOPCOUNT, _SO_MAX_PACING_RATE = 25, 21,
 
 # Linux's struct tcp_info, up to tcpi_rtt in microseconds.
 _TCP_INFO = struct.Struct("=68xI")
+# The same, up to tcpi_retransmits.
+_TCP_TIMEOUT_INFO = struct.Struct("=2xB")
 # The same, up to tcpi_bytes_received.
 _TCP_RECEIVED_INFO = struct.Struct("=128xQ")
 # The same, up to tcpi_min_rtt in microseconds.
@@ -267,6 +269,11 @@ def is_limited_by_loss(connection: socket.socket) -> bool:
 def measure_round_trip(connection: socket.socket) -> float:
     """Return the kernel's smoothed round-trip time in seconds, or 0 if it reports none."""
     return _read_tcp_info(connection, _TCP_INFO) / 1e6
+
+
+def count_retransmission_timeouts(connection: socket.socket) -> int:
+    """Return how often in a row the oldest segment in flight has timed out."""
+    return _read_tcp_info(connection, _TCP_TIMEOUT_INFO)
 
 
 def count_arrived_bytes(connection: socket.socket) -> int:

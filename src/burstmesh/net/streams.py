@@ -5,6 +5,7 @@ changed on the thread of their `loop`. The link's methods only run on the event 
 """
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 from collections.abc import Callable, Iterator
@@ -55,6 +56,19 @@ class FrameQueue:
             return heapq.heappop(self._heap)[2]
         except IndexError:
             return None
+
+    def remove_frames(
+        self, is_obsolete: Callable[[Priority], bool]
+    ) -> list[tuple[Priority, Frame]]:
+        """For the thread that pushes. Another one may pop meanwhile, and find no frame."""
+        if not any(is_obsolete(entry[0]) for entry in self._heap[:]):
+            return []
+        entries = []
+        with contextlib.suppress(IndexError):
+            while True:
+                entries.append(heapq.heappop(self._heap))
+        self._heap += [entry for entry in entries if not is_obsolete(entry[0])]
+        return [(priority, frame) for priority, _, frame in entries if is_obsolete(priority)]
 
     def clear(self) -> None:
         self._heap.clear()

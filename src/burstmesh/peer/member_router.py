@@ -8,6 +8,7 @@ from collections import Counter
 from burstmesh.config.members import Member
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
+from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
 from burstmesh.peer.stream_scaler import StreamScaler
 from burstmesh.runtime import Identity, Link, LinkStatistics
@@ -147,6 +148,9 @@ class MemberRouter:
         ):
             self._relays.close_registrations()  # Its own NAT has probably restarted.
             closing = broken
+        for link, (_, tick_count, _) in self._progress.items():
+            if not tick_count and isinstance(link, SocketLink) and link.has_broken_stream:
+                closing.append(link)
         for link in closing:
             logger.info("closing the silent link to %s", link.remote.name)
             link.close()

@@ -223,6 +223,9 @@ class SimulatedLink:
         self._departure_time = max(departure_time, host.local_sent_until)
         self._world.call_at(self._departure_time, transmit, self.host.process)
 
+    def cancel_payloads(self, is_obsolete: Callable[[Priority], bool]) -> list[Priority]:
+        return []
+
     def get_statistics(self) -> LinkStatistics:
         round_trip_s = 2 * self._latency_s or None
         while self._unreceived and self._unreceived[0][0] <= self._world.time:
