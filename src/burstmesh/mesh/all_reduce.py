@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from burstmesh.config.run import RunConfig
 from burstmesh.errors import ProtocolError
-from burstmesh.mesh.chunk_sender import ChunkAssembler, ChunkSender
+from burstmesh.mesh.chunk_sender import ChunkSender
 from burstmesh.mesh.messages import (
     FinishedChunk,
     Plan,
@@ -113,7 +113,6 @@ class AllReduce:
         self._neighbors = neighbors
         self._jobs = jobs
         self._sender = ChunkSender(coding_jobs, layout, neighbors)
-        self._assembler = ChunkAssembler()
         self._on_finished = on_finished
         self._on_corruption = on_corruption
         self._on_weights_mismatch = on_weights_mismatch
@@ -216,14 +215,12 @@ class AllReduce:
             else:
                 self._send_due(name)
 
-    def handle_message(self, sender: str, message: PoolSum | FinishedChunk, part: Buffer) -> None:
+    def handle_message(self, sender: str, message: PoolSum | FinishedChunk, packed: Buffer) -> None:
         if message.epoch != self.epoch:
             return
         index = message.gradient_index
         if index >= len(self._layout.gradient_chunks):
             raise ProtocolError(f"gradient index {index} is out of range")
-        if (packed := self._assembler.add_part(sender, message, part)) is None:
-            return
         for term in message.summary.largest_terms:
             check_shard_range(self._run, self.step_id.step, (term.shard_start, term.shard_stop))
         if isinstance(message, PoolSum):

@@ -4,7 +4,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from burstmesh.errors import ProtocolError
 from burstmesh.mesh.messages import FinishedChunk, PoolSum
 from burstmesh.mesh.neighbors import Neighbors
 from burstmesh.mesh.priority_jobs import PriorityJobs
@@ -14,8 +13,6 @@ from burstmesh.runtime import Buffer, Priority
 
 MIN_CODED_BYTES = 1 << 14
 """Coding a smaller payload would save less than one packet."""
-PART_BYTES = 1 << 15
-"""On a lossy link, a payload is split into such parts, so that all streams carry it."""
 
 
 class ChunkSender:
@@ -60,31 +57,8 @@ class ChunkSender:
             self._queue_payload(name, replace(message, is_coded=bool(coded)), coded or packed)
 
     def _queue_payload(self, name: str, message: PoolSum | FinishedChunk, payload: Buffer) -> None:
-        link, is_split = self._neighbors.get_link(name), name in self._neighbors.lossy_names
-        if link and is_split and 1 < (count := -(-len(payload) // PART_BYTES)):
-            for index in range(count):
-                part = memoryview(payload)[index * PART_BYTES : (index + 1) * PART_BYTES]
-                link.send(replace(message, part=(index, count)), part, None, _get_priority(message))
-        elif link:
+        if link := self._neighbors.get_link(name):
             link.send(message, payload or None, None, _get_priority(message))
-
-
-class ChunkAssembler:
-    """Joins the parts of one step's payloads. The checksums of the whole reveal a wrong part."""
-
-    def __init__(self) -> None:
-        self._parts: dict[object, dict[int, Buffer]] = {}
-
-    def add_part(self, sender: str, message: PoolSum | FinishedChunk, part: Buffer) -> Buffer | None:
-        """Return the payload once it is complete."""
-        index, count = message.part
-        if index >= count:
-            raise ProtocolError(f"part index {index} is not below the part count {count}")
-        if count == 1:
-            return part
-        key = sender, message.gradient_index, getattr(message, "shards", None), count
-        (parts := self._parts.setdefault(key, {}))[index] = part
-        return b"".join(map(self._parts.pop(key).__getitem__, range(count))) if len(parts) == count else None
 
 
 def _get_priority(message: PoolSum | FinishedChunk) -> Priority:

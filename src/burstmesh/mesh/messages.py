@@ -67,10 +67,6 @@ class Plan(Message, frozen=True):
         return list(dict.fromkeys(a.name for a in self.assignments if not a.is_probe))
 
 
-PayloadPart: TypeAlias = tuple[Index, Index]
-"""The index of a part of a payload, and the number of its parts."""
-
-
 class PoolSum(Message, frozen=True):
     """To a chunk's owner. The payload is the packed sum over one assignment."""
 
@@ -84,7 +80,6 @@ class PoolSum(Message, frozen=True):
     summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
-    part: PayloadPart = (0, 1)
 
 
 class FinishedChunk(Message, frozen=True):
@@ -98,7 +93,6 @@ class FinishedChunk(Message, frozen=True):
     summary: NormSummary
     is_coded: bool = False
     """The payload is the result of `encode_sum`."""
-    part: PayloadPart = (0, 1)
 
 
 class RepetitionKey(msgspec.Struct, frozen=True, array_like=True):

@@ -65,8 +65,6 @@ class Neighbors:
         self.timeout_s = MIN_TIMEOUT_S
         """The longest silence that any link was allowed at the latest tick."""
         self.loss_limited_names: tuple[str, ...] = ()
-        self.lossy_names: set[str] = set()
-        """The members whose links packet loss has limited for a while."""
         self._runtime = runtime
         self._deliver_locally = deliver_locally
         self._neighbors: dict[str, _Neighbor] = {}

@@ -24,12 +24,12 @@ class StreamScaler:
         """Each link's requested bulk streams, and its limited ticks since that request."""
 
     def handle_tick(self) -> None:
-        neighbors, limited_names, lossy_names = self._neighbors, [], set()
+        neighbors, limited_names = self._neighbors, []
         for name, heartbeat in neighbors.reachable.items():
             link = neighbors.get_link(name)
             assert isinstance(link, SocketLink)
             sockets = [s.connection.socket for index, s in link.streams.items() if index]
-            if sum(map(is_limited_by_loss, sockets)) > len(sockets) / 4:
+            if link.queued_bytes and sockets and all(map(is_limited_by_loss, sockets)):
                 limited_names.append(name)
             stream_count, tick_count = self._states.get(link, (link.bulk_stream_count, 0))
             if name in limited_names or neighbors.name in heartbeat.links.loss_limited_names:
@@ -42,7 +42,4 @@ class StreamScaler:
                 logger.info("packet loss: the link to %s gets %d streams", name, stream_count)
                 self._network.add_streams(link, added_count)
             self._states[link] = stream_count, tick_count
-            if name in neighbors.lossy_names or any(map(is_limited_by_loss, sockets)):
-                lossy_names.add(name)
-                for s in sockets: s.setsockopt(6, 25, 1 << 14)
-        neighbors.loss_limited_names, neighbors.lossy_names = tuple(limited_names), lossy_names
+        neighbors.loss_limited_names = tuple(limited_names)
