@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 import statistics
 import time
 from types import SimpleNamespace
@@ -79,6 +80,16 @@ async def test_stalled_receivers_leave_their_shares_to_the_others(monkeypatch):
                 connection.sent_bytes += int(connection.max_rate * 0.05)
             pacer._handle_tick()
         assert sockets[0].max_rate == pytest.approx(1e6 / sending_count, rel=0.02)
+
+
+@run_on_loop
+async def test_wrapped_segment_count_is_no_sample(monkeypatch):
+    counts = iter([(2**32 - 5, 1, 2**32 - 9, 2**32 - 20, 10**12), (5, 1, 1, 2**32 - 9, 10**12 + 9)])
+    monkeypatch.setattr(uplink, "count_sent_bytes", lambda _: SentCounts(*next(counts)))
+    pacer = uplink.Uplink()
+    with socket.socket() as connection:
+        pacer.add_socket(connection, is_paced=True)
+        assert pacer._sample_flows(0.05) == SentCounts()
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])

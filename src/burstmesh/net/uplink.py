@@ -7,6 +7,7 @@ See journal/congestion-control.md.
 
 import asyncio
 import math
+import operator
 import socket
 from collections import deque
 from dataclasses import dataclass
@@ -118,7 +119,10 @@ class Uplink:
         for connection, flow in self._flows.items():
             previous, flow.counts = flow.counts, count_sent_bytes(connection)
             if flow.counts != previous:
-                changes.append([a - b for a, b in zip(flow.counts, previous, strict=True)])
+                change = SentCounts(*map(operator.sub, flow.counts, previous))
+                if min(change._replace(unsent_bytes=0)) < 0:
+                    continue  # A 32-bit count has wrapped, or the socket has just closed.
+                changes.append(change)
             if previous.unsent_bytes and flow.counts.unsent_bytes:
                 rate = (flow.counts.data_bytes - previous.data_bytes) / elapsed_s
                 usage = rate / flow.max_bytes_per_s if flow.max_bytes_per_s < math.inf else 1.0
