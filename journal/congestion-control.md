@@ -63,5 +63,51 @@ connections had repeated 17 and 20% of their bytes, and a peer sent 785 MB a ste
 Each figure is one run. **Wrong guess:** that a shrunken window on a path without a queue shows random loss. A congested queue drains for seconds after its flows have backed off together.
 Choosing for each link gave the worst result, probably because the BBR flows then starve the CUBIC ones on the same uplink; that was not isolated.
 
-BBR stays, since it costs a fifth on a saturated link, and CUBIC up to four fifths on a lossy one. Untried, and the next step: keep BBR, and cap the sum of a peer's pacing rates
-(`SO_MAX_PACING_RATE`) or of its bytes in flight at its measured uplink; or use fewer streams; or let the whole peer change its algorithm at once.
+BBR stays, since it costs a fifth on a saturated link, and CUBIC up to four fifths on a lossy one.
+
+## Pacing
+
+`python -m benchmarks.exchange` reproduces this with real transports and no training: 16 labs at 100 Mbit/s and 100 ms, behind queues of 30 ms. **The count of sixty flows
+above was wrong:** such a peer has one bulk stream for each link, so fewer streams were no option.
+
+The first trials had one run each, only the uplinks limited, and a switch that dropped packets whenever it had waited for a core:
+
+| Mechanism | Repeated | Step / limit | CPU time |
+|---|---|---|---|
+| None | 18 to 19% | 1.6, 1.9 | 1 |
+| A token bucket in user space, which serves the oldest step first (commit 39de77ed) | 8.6% | 1.37 | 2.1 |
+| That at a fixed, correct rate; and with 16 KiB of unsent bytes in each socket | 9.6%; 5.9% | 1.84; not comparable | |
+| `SO_MAX_PACING_RATE` at a fixed fifteenth of the link | 0.2% | 1.04 | |
+
+**Wrong guess:** that admitting bytes at the link's rate would send them at that rate. A flow that waits for its window collects admitted bytes, and sends them in a burst.
+The kernel's pacing covers repeated segments and a relay's circuits too, and needs no change of the writers. It cannot prefer one link's older step to another's; each link's queue still does.
+
+| Estimate after two lossy samples of 0.25 s | Result |
+|---|---|
+| The highest recent delivery rate | Bursts of acknowledgements made it 5 to 19% too high, and 6 to 9% were repeated |
+| The median of five | Loss from other causes lowered it step by step, to 55% of the link, and all labs waited for that one |
+| **The upper quartile of 24, or the lower of the last two** | Within 6% of the link in the traced lab |
+
+A first limit needs three lossy samples: after one, a lab had limited itself to a quarter of its link during slow start.
+
+The final rule gave 1.10 times the limit with 3.7% repeated, against 1.53 and 17% without it, and 1.18 and 2.4% with CUBIC.
+
+With `--upload-mbit 50`, a lab's interface sent 49.7 Mbit/s. Plans need no knowledge of that limit, since the probes measure a paced link like any other.
+
+| `benchmarks.cliffs`, one run each | Share |
+|---|---|
+| `loss-0.1`, `loss-1` | 1.01, 1.07 |
+| `nat` | 0.79, with three steps of twice the time; 0.97 against the same control |
+
+## Splitting payloads: no gain
+
+Commit 71c6b48e splits each payload of a lossy link into parts of 32 KiB, which all streams share. `loss-0.1-cubic`, one run each, on a machine with a load of about 40:
+
+| Variant | Share |
+|---|---|
+| No splitting | 0.75; and 0.61 and 0.66 in two runs whose condition for splitting never held |
+| Splitting once loss limits any stream, with 16 KiB of unsent bytes in each socket | 0.78 |
+| Also more streams once it limits a quarter of them | 0.64 |
+
+So **the guess that single chunks limit this case is not confirmed,** and the code was removed. Even in the last run only three of the six links got more streams: `is_limited_by_loss` requires a
+round trip within 1.2 times the least one, which a loaded machine may prevent. That was not isolated. The target of 0.9 is still missed.

@@ -59,7 +59,8 @@ leaked no descriptors or objects.
 | After one restart of a NAT, its lab's links stayed relayed for 30 s | The relays refuse that lab until it has registered again. Five refusals, 0.1 s apart, counted as a round of attempts | A dial that fails before any offer is repeated after 1 s, and does not count |
 | After all NATs had restarted, three steps took 21 s | One link that had been dialled again disproved "all links are silent", so the dead ones stayed until their timeout | Only links from before the silence count. Three steps took 4.8 and 5.9 s, and all pairs were direct after 5.8 and 7.6 s |
 
-Still slow: if a NAT forgets only one stream of a link, that link waits for its timeout of 20 s, as any direct link does. This follows from the code, and was not measured.
+A NAT that forgot only one stream of a link cost that link's timeout of 20 s. The link now closes once TCP has timed out four times in a row on one stream while another works.
+A stream without progress would be no sign of that, since a receiver may pause.
 
 It then repeated `benchmarks.cliffs` at commit 35566fc3, where long paths start on BBR. Each case had 4 cores of a machine whose load was 30 to 110,
 and every run equalled the reference. Equal controls differ by up to 28%, so shares above 1 are noise.
@@ -75,7 +76,8 @@ and every run equalled the reference. Equal controls differ by up to 28%, so sha
 - Each control precedes its loss in the same mesh, and `loss-1` was always faster than it. So the controls are probably too slow, and both lossy cases' shares too high.
 - The ideal of `symmetric-nats` grows with its control's step time, so the earlier 0.72 came from a slower control.
 - In one `symmetric-nats` run, the leader reassigned the shards of the other relay during step 1, although that lab was healthy. That relay had just
-  lost its leader, presumably behind its saturated link of 8 Mbit/s. This is not fixed.
+  lost its leader, presumably behind its saturated link of 8 Mbit/s. A lab that others still hear now has 8 s to return if either end has a backlog.
+  A simulated silence of 6 s reproduced the reassignment before that change; the real cause was not confirmed.
 
 ## On separate machines
 

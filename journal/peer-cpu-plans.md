@@ -108,3 +108,11 @@ In three further meshes of three labs, one peer was stopped for 90 of every 100 
 | All three | 238 | 93 steps; its pool finished 2 assignments | 22 steps; its pool finished 9 |
 
 With the fix, 42 simulated meshes with eight random slowdowns, losses of workers and restarts each had no stall and no exception.
+
+## Obsolete payloads
+
+A link now drops queued sums and finished chunks that its recipient has, or that the plan has moved. A simulated link at a twentieth of its rate then holds none for a former owner.
+`slow-link` gained nothing: 0.53, against 0.50 and 0.56. Its model has under two chunks for each link, and the sockets take a whole step's bytes at once.
+
+Parts of 32 KiB with 16 KiB of unsent bytes in each socket made those bytes cancellable, and gave 0.47 in one run. **So the queues were a wrong guess for this case.** The aim of 0.79 leaves about 1 s
+of loss for each turn of 11 s, while the slow lab's own sum needs 4 s and its detection as long. It needs shards that move before the link is known to be slow.

@@ -93,3 +93,42 @@ The last column is from two steps later.
 The gap was 0.2 bits, or 3.9% and 6.2%. The bold row exchanges half-bytes between two words, so it costs no time, and leaves 2.8% and 4.5%.
 The other rows were only computed. The third plane would double the bytes that Zstandard codes, for 1.4% at most, on peers whose CPU is scarcer than that.
 Scales would need an arithmetic coder. Resolution 4 saves 30%, so `plan` says when that pays.
+
+## Fewer sums
+
+At 200 Mbit/s each of sixteen peers received 582 MB a step, which is 13.65 bits for each of the 341M parameters. An owner receives 15 sums of a sixteenth of the chunks, and the other
+fifteen sixteenths finished. So a sum and a finished chunk have 14.6 bits together. A sum of 8 shards has about one bit more than the finished 128, from which three are rounded off.
+
+| Option with unchanged checksums | Gain | |
+|---|---|---|
+| A better code | At most 2.8%, by the table above | Not built |
+| Omitting the sums' low bits | None: their carries decide the rounding | |
+| A ring or a tree | None: partial sums grow at each hop | |
+| The receiver's own sum as side information | 0.05 bits if the labs' noise is independent, and it needs a code for each receiver | Not built |
+| **Fewer contributors** | Up to a third | Chosen |
+
+With c of n labs computing, all links together carry about c S + (n - 1) F. The others own most chunks, which balances the links. That run's hosts were busy for only 6 s of a step.
+
+| Contributors, in the `StepModel` | 16 | 12 | 10 | 8 | 6 | 5 | 4 |
+|---|---|---|---|---|---|---|---|
+| Exchange, s | 23.1 | 22.5 | 21.4 | 19.8 | 17.3 | 16.0 | 14.7 |
+| Step, s | 23.1 | 22.5 | 21.4 | 19.8 | 18.0 | 21.1 | 26.0 |
+
+The model omits that a sum of twice as many shards has 0.5 to 1 bit more. In `replay`, with faults, a larger gradient and one run each:
+
+```sh
+make bench SCENARIO=replay ARGS="--host-divisor 25 --mbit 200 --wide-start --steps 6 --pass-cpu-s 12 --cpu-s-per-gb 5 \
+    --pass-path-ratio 1 --path-stolen-exponent 0 --shard-time-ratio 0.6"
+```
+
+| The working pools could compute | Contributors | Steps 5 to 10, s | Mean |
+|---|---|---|---|
+| All work | 16 | 31 to 32 | 31.5 |
+| 1.4 times the shards | 6 to 8 | 25 to 38 | 30.8 |
+| **1.8 times** | 8 | 26 to 35 | 29.0 |
+
+With six, a late pool delayed the step directly. A first version also rested pools before the uplinks were measured, with equal shares of the chunks, and steps 2 and 3 took 13 s longer.
+With relayed links it moved chunks to relayed labs; that was not timed, so no pool rests there.
+
+**Step 1** moves about 1,500 MB, or 35 bits a parameter. Without a second moment its quantum follows `eps`, and is about 2^10 times finer than later ones. Those bits are entropy of the exact sum.
+A quantum 2^6 times coarser would save about 20 s once in a run. It changes every checksum and the second moments of rare tokens, so it was not made, and the target of 90 s stays missed.
