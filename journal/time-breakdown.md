@@ -128,3 +128,8 @@ under half of the CPU time a GB that real machines took, so it cannot say.
 Until 90% had finished, the hosts' cores computed for 73%, did other work for 7%, and were idle for 18%, of which 8% for weights. In seven of ten steps the last pool's sum
 came 5 to 14 s after its last attempt. The peers examined there had fallen behind: their pass ended 9 to 12 s after the gradient, and a healthy one's 2 s. A peer's process took 26 to 45 CPU-seconds
 a step, and the kernel and the tunnel 12 to 16 more. On one 4-core peer, Muon's kernels were half of the process's time. Three such peers held the GIL in 32 to 56% of the samples.
+
+## After quotas, durable totals and the batched data path
+
+**Questions for separate machines:** does one host a lab reach 2.3 times c352daf4 on the same machines at 1 Gbit/s? Does pacing remove BBR's repeated segments at 200 Mbit/s, and
+do fewer contributors shorten that step? How many steps does a killed peer's lab miss?
