@@ -25,7 +25,6 @@ with exit_on_signal(0):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="run_process keeps its handler")
 def test_sigterm_after_founding_stops_the_peer():
     result = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, text=True)
     if "sending SIGTERM" not in result.stdout:

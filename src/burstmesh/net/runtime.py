@@ -144,12 +144,15 @@ def retain_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, (1 << 31) - 1)
 
 
-def run_process(main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]]) -> ResultT | None:
+def run_process(
+    main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]], restore_handlers: bool = False
+) -> ResultT | None:
     """Run `main` on the main thread and return its result, or None after SIGTERM or SIGINT.
 
     A signal or a fatal error cancels `main`, whose `finally` blocks may still await. A fatal error
-    is then raised from here.
+    is then raised from here. Afterwards both signals are ignored, unless `restore_handlers` is set.
     """
+    handlers = {number: signal.getsignal(number) for number in (signal.SIGTERM, signal.SIGINT)}
     raise_descriptor_limit()
     retain_freed_memory()
     loop, late_signals = uvloop.new_event_loop(), list[int]()
@@ -161,6 +164,9 @@ def run_process(main: Callable[[AsyncioRuntime], Coroutine[Any, Any, ResultT]]) 
                 task.cancel()
             loop.run_until_complete(asyncio.wait(tasks, timeout=1.0))
         loop.close()
+    if restore_handlers:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
     return None if late_signals else result
 
 

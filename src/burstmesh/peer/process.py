@@ -294,7 +294,9 @@ class Peer:
 
 def run_peer(peer_directory: Path, options: PeerOptions) -> str | None:
     """Run the peer in `peer_directory` until SIGTERM or SIGINT, or return its upgraded program."""
-    if is_founding(peer_directory) and not run_process(lambda _: complete_founding(peer_directory)):
+    if is_founding(peer_directory) and not run_process(
+        lambda _: complete_founding(peer_directory), restore_handlers=True
+    ):
         return None
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     with lock_peer_directory(peer_directory), contextlib.ExitStack() as resources:
