@@ -277,12 +277,12 @@ def _find_last_loggable_step(
 def _complete_snapshots(store: Store) -> None:
     """Give each snapshot of the logged history its marker and its copy of the log entry."""
     snapshots = store.snapshots
+    snapshot_steps = snapshots.list_steps()
     for step in snapshots.list_all_steps():
         if not (header := store.read_snapshot_header(step)):
             continue
-        is_marked = snapshots.is_marked_verified(step, header.checksum)
         try:
-            if step in snapshots.list_steps() and not is_marked:
+            if step in snapshot_steps and not snapshots.is_marked_verified(step, header.checksum):
                 snapshots.mark_verified(step, header.checksum)
             snapshots.restore_log_entry(step)
         except (WriteError, InputError) as error:  # Its owner may have made it read-only.
