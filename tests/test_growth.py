@@ -2,8 +2,6 @@
 
 import cProfile
 
-import pytest
-
 from burstmesh.directory.startup import open_run
 from burstmesh.model.engines import get_layout
 from burstmesh.reference.trainer import run_reference
@@ -11,8 +9,6 @@ from burstmesh.storage.files import DiskDirectory
 from burstmesh.storage.store import Store
 from tests.support.pool_simulation import create_warm_pool
 from tests.support.runs import create_run
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the work is quadratic")
 
 
 def count_calls(function, *arguments):

@@ -98,12 +98,13 @@ class CheckpointStore:
             free_bytes = self._budget_bytes - reserved_bytes - sum(sending.values())
             if free_bytes < 0 or (self._reserved_bytes and 2 * reserved_bytes > self._budget_bytes):
                 return
-            idle = {k: len(v) for k, (_, v) in self._values.items() if id(v) not in sending}
-            excess_bytes = sum(idle.values()) - free_bytes
-            for stored_key, stored_bytes in idle.items():
-                if excess_bytes > 0:
-                    self._drop_boundary(*stored_key)
-                    excess_bytes -= stored_bytes
+            if self._stored_bytes > free_bytes:
+                idle = {k: len(v) for k, (_, v) in self._values.items() if id(v) not in sending}
+                excess_bytes = sum(idle.values()) - free_bytes
+                for stored_key, stored_bytes in idle.items():
+                    if excess_bytes > 0:
+                        self._drop_boundary(*stored_key)
+                        excess_bytes -= stored_bytes
             self._reserved_bytes[key] = self._offered_bytes.pop(key)
             key[0].send(BoundaryCredit(*key[1:]))
             self._watch_credit(key, -1, 0)
