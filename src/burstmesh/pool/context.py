@@ -82,6 +82,14 @@ class TotalSegment:
     """The generation and the id of the total in each occupied table."""
 
 
+@dataclass
+class TotalLifetimes:
+    """Weighted sums of the time for which totals have existed, and of their losses."""
+
+    exposure_s: float = 0.0
+    loss_count: float = 0.0
+
+
 class PoolContext:
     """Only `Pool` assigns the attributes, except that `PlanFallback` replaces `plan`."""
 
@@ -116,6 +124,7 @@ class PoolContext:
         self.counters: Counter[str] = Counter()
         self.total_segments: dict[str, TotalSegment] = {}
         """By location. The open steps share them."""
+        self.total_lifetimes = TotalLifetimes()
         self._ids = itertools.count(1)
         self._time = self._read_at = runtime.get_time()
 

@@ -123,6 +123,7 @@ class Total(Node):
 
     domain: str
     spec: TotalSpec
+    opened_at: float
     served_at: float
     computing_at: float
     """When it last had a responsive sender, and when its assignment's totals had an attempt."""
@@ -145,6 +146,7 @@ class Total(Node):
             is_local=True,
             domain=domain,
             spec=spec,
+            opened_at=now,
             served_at=now,
             computing_at=now,
         )

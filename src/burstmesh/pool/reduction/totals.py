@@ -9,6 +9,7 @@ shards, so no shard is added twice. An attempt on another host adds its sums thr
 node with one input, on the total's sender.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Sequence
 
@@ -28,6 +29,10 @@ _MAX_OPEN_DURATIONS = 2 * MAX_TASKS_PER_CORE
 """In task durations. A lost total does not extend it, so the peer receives sums in any case."""
 _MAX_LOST_SHARE = 1 / 2
 """An assignment that has lost this share of its shards with totals gets no further one."""
+_FLUSH_COST = 1 / 16
+"""In task durations. A flush's transfer overlaps the computation, so this is its CPU time."""
+_LOSS_WEIGHT = 7 / 8
+"""Each lost total multiplies the weight of the earlier observations by this."""
 _SILENT_HOST_TIMEOUTS, _LIVE_HOST_TIMEOUTS = 2, 8
 """How long a total waits for a sender if no process of its host responds, and if one does."""
 
@@ -42,6 +47,7 @@ class TotalPolicy:
         self._deadlines: dict[Assignment, float] = {}
         self._lost_shard_counts: Counter[Assignment] = Counter()
         self._lacks_memory = False
+        self._updated_at = step.pool.get_time()
 
     def has_unstarted_tasks(self, assignment: Assignment) -> bool:
         """Without any, the shard sets of the assignment's totals are final."""
@@ -56,6 +62,9 @@ class TotalPolicy:
 
     def update_segments(self, totals: Collection[Total]) -> None:
         """`totals` are all that this step still has. The others' tables become free."""
+        now = self._context.get_time()
+        self._context.total_lifetimes.exposure_s += len(totals) * (now - self._updated_at)
+        self._updated_at = now
         segments, list_workers = self._context.total_segments, self._topology.list_workers
         for worker in self._topology.dedicated_aggregators:
             if epoch := worker.report.total_epoch:
@@ -130,6 +139,9 @@ class TotalPolicy:
 
     def handle_loss(self, total: Total) -> None:
         self._lost_shard_counts[total.assignment] += max(1, total.finished_shard_count)
+        lifetimes = self._context.total_lifetimes
+        lifetimes.exposure_s *= _LOSS_WEIGHT
+        lifetimes.loss_count = _LOSS_WEIGHT * lifetimes.loss_count + 1
         self._step.record_event("total_lost", shards=total.finished_shard_count)
 
     def handle_flush(self, assignment: Assignment, cause: str) -> None:
@@ -152,10 +164,19 @@ class TotalPolicy:
             "memory": self._lacks_memory,
             "last_round": not self.can_stay_open(assignment),
             "size": any(map(_has_max_size, totals)),
+            "host_lifetime": now - min(total.opened_at for total in totals) > self._get_max_age_s(),
             "idle": now - max(total.computing_at for total in totals) > estimator.timeout_s,
             "deadline": now > deadline,
         }
         return next((cause for cause, is_true in causes.items() if is_true), None)
+
+    def _get_max_age_s(self) -> float:
+        """Young's checkpoint interval, less the task duration for which a flushed total lasts."""
+        lifetimes, task_s = self._context.total_lifetimes, self._estimator.median_task_duration_s
+        if lifetimes.loss_count <= 1:  # One loss is no rate.
+            return math.inf
+        lifetime_s = lifetimes.exposure_s / (lifetimes.loss_count - 1)
+        return max(task_s / 2, math.sqrt(2 * _FLUSH_COST * task_s * lifetime_s) - task_s)
 
     def _allows_totals(self, assignment: Assignment) -> bool:
         """A total has any number of inputs, so a configured `fan_in` rules it out."""
