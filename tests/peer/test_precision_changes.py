@@ -8,12 +8,10 @@ import pytest
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.config.loader import load_run_config
-from burstmesh.directory.approval_files import load_all_approvals
 from burstmesh.directory.divergence_report import build_fork_amendments
 from burstmesh.kernels.isa import get_supported_isas
 from burstmesh.local.mesh import LocalMesh, MeshSettings
 from burstmesh.model.engines import create_engine
-from burstmesh.monitoring.status import fetch_status
 from burstmesh.reference.trainer import run_reference
 from burstmesh.storage.reader import read_steps
 from burstmesh.testbed.local_workers import inject_worker_faults, read_worker_events
@@ -73,8 +71,6 @@ def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
         for directory in (peer.directory, other.directory):
             append_text(directory / "run.toml", text)
             run_cli("amend", directory)
-        saved = load_all_approvals(peer.directory).sequences
-        wait_until(lambda: fetch_status(peer.directory).approvals.sequences.includes(saved))
         other.start()
         mesh.wait_for_step(step + 2)
     assert count_faults(read_worker_events(peer)).launches == 1
@@ -82,6 +78,22 @@ def test_connected_workers_follow_an_approved_change(tmp_path, first, second):
     assert list_checksums(peer.directory) == list_checksums(write_reference(run_path))
     assert f'precision = "{second}"' in run_cli("amend", peer.directory, "--list").stdout
     run_cli("verify", peer.directory, "--recompute", step + 1)
+
+
+def test_only_a_model_from_scratch_has_7_bits_in_the_forward_pass(tmp_path):
+    def read_first_step(name, version, **model):
+        train_reference(tmp_path / name, precision="int8", numerics_version=version, model=model)
+        return read_steps(tmp_path / name / "reference")[0]
+
+    assert read_first_step("new-6", 6).loss != read_first_step("new-7", 7).loss
+    run_cli("export", tmp_path / "new-7/reference", "--output", tmp_path / "base")
+    old, new = (read_first_step(f"tuned-{v}", v, init_from=str(tmp_path / "base")) for v in (6, 7))
+    assert old.loss == new.loss
+    assert old.gradient_norm != new.gradient_norm
+    run = load_run_config(tmp_path / "tuned-7/run.toml")
+    with LocalMesh(run, tmp_path / "mesh", MeshSettings(worker_counts=[1])) as mesh:
+        mesh.wait_for_step()
+    assert list_checksums(mesh.peers[0].directory) == list_checksums(tmp_path / "tuned-7/reference")
 
 
 def test_fork_retreats_to_mixed(tmp_path):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from burstmesh.config.amendments import map_held_out_files, relocate_streams
 from burstmesh.config.corpus_root import CorpusMove, find_corpus_root
 from burstmesh.config.launcher import LauncherConfig
+from burstmesh.config.limits import LimitsConfig
 from burstmesh.config.loader import load_run_config
 from burstmesh.config.locations import resolve_path, resolve_patterns, resolve_source
 from burstmesh.config.members import (
@@ -70,11 +71,6 @@ class StorageConfig(Section, frozen=True, kw_only=True):
 class MetricsConfig(Section, frozen=True, kw_only=True):
     listen: str = "127.0.0.1:0"
     """The HOST:PORT of /metrics and /health. Port 0 selects a free port."""
-
-
-class LimitsConfig(Section, frozen=True, kw_only=True):
-    upload_mbit: Annotated[float, msgspec.Meta(ge=1)] | None = None
-    """The most that the peer sends to other labs, in Mbit/s. Its own workers do not count."""
 
 
 class PeerConfig(Section, frozen=True, kw_only=True):
