@@ -57,6 +57,23 @@ event thread's 0.09 s. Keeping three shards unmerged and adding five terms at on
 | A node on the sender adds a remote retry's sums | The retry joins its new host's total | The earlier attempt may be only paused. Both totals could then have the shard, and neither could be used |
 | The sender verifies the weights | Each worker does | That costs 0.19 s a shard. The price: a total is lost if no live process maps its weights |
 
+## Hosts that die young
+
+A dead host still loses its total. The pool now estimates a total's lifetime L from its recent losses, and flushes at Young's interval, the root of 2 C L.
+The cost C of a flush is assumed to be a sixteenth of a task; no other value was tried. At 9 s a task and L = 2 hours the interval is 90 s, so a healthy pool is unaffected.
+
+`benchmarks.cliffs` on four cores of the loaded machine, one run each:
+
+| Case | Share | Ideal | Ratio | Finished shards lost | Groups |
+|---|---|---|---|---|---|
+| `host-churn-3`, durable totals alone | 0.504 | 0.578 | 0.87 | 189, with 42 totals | 111 |
+| The same, with early flushes | 0.503 | 0.510 | 0.99 | 84, with 42 totals | 203 |
+| `host-churn-10`, with early flushes and quotas | 0.834 | 0.904 | 0.92 | 57, with 22 totals | 148 |
+
+The lost shards show the gain. The last two runs skipped the comparison with the reference. The ratio overstates it, since the second run's hosts happened to be ready for less of the time.
+
+**Workers are not forked from a template.** A worker's imports take 0.43 CPU-s, which is 0.05% of a lifetime of 50 steps of 16 s. They matter only in `host-churn-3`, whose hosts live 10 s.
+
 ## What went wrong
 
 - **A sender was ranked first by the weights that it maps.** Under `RLIMIT_AS` workers have their own copies, so a paused aggregator kept the role, and the step stalled for 12 s. Only the test with real processes showed it.

@@ -279,3 +279,23 @@ def test_totals_under_short_lifetimes_and_reordered_messages(seed):
         simulated.run_step(max_stall_s=24 * SHARD_S)
     assert simulated.counters["totals_flushed"] and simulated.counters["fault:worker_kill"]
     assert not simulated.network.protocol_errors
+
+
+def test_totals_are_flushed_sooner_only_while_hosts_die_young():
+    simulated = create_pool(4)
+
+    def count_flushes():
+        count = simulated.counters["totals_flushed"]
+        simulated.run_step()
+        return simulated.counters["totals_flushed"] - count
+
+    assert count_flushes() == 1
+    for _ in range(4):
+        simulated.start_step()
+        simulated.wait_until(lambda: list_totals(simulated))
+        sender = simulated.get_worker(list_totals(simulated)[0].role.worker)
+        simulated.launcher.remove_machine(sender.machine)
+        simulated.finish_step()
+    assert simulated.counters["total_lost"] == 4
+    assert count_flushes() > 1
+    assert any(count_flushes() == 1 for _ in range(40))
