@@ -49,10 +49,11 @@ All are the reference trainer at 1.1M with int8 Muon. The corpus was prepared ag
 | **7, 7** | 2.7230, 2.7221 | +2.0%, +1.1% | |
 | 6, 6 | 2.7417, 2.7267 | +7.8%, +2.4% | +1.0% |
 | 5, 5 | 2.7779, 2.7788 | +20%, +19% | +0.8% |
+| 8, 5 | 2.7427, 2.7347 | +8.1%, +4.9% | +0.3% |
 
 ## Decisions
 
-- **Products have 7 bits** in numerics version 7. They cost 0.8 to 1.5% of the tokens, and [save 11% of a shard's time](seven-bit-products.md), or 28% on AVX2.
+- **Products have 7 bits** in numerics version 7. They cost 0.8 to 1.5% of the tokens, and [save 11 to 15% of a shard's time](seven-bit-products.md), or 26% on AVX2.
 - **int8 Muon is in the recipe.** It halves a peer's CPU time, and takes the time from a clipped gradient to its record from 10 s to under 2 ([int8-muon.md](int8-muon.md)).
   That is over twice 3.5% of any step below 100 s whose pace the peers set.
 - **I had expected no cost at all.** At 21M the gap is steady from step 700 on. One seed cannot tell it from noise, nor the iterations from the rounding.

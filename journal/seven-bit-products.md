@@ -7,7 +7,7 @@ The aim was 0.9 of the time of commit c352daf4 with all cores busy, on AVX-512 a
 
 ## Measuring
 
-Four vCPUs of a shared Zen 4 at a load of 16 to 53, where whole shards of one build differ by 15%. Each vCPU had one process for each variant, and they took turns after each twentieth of a shard.
+Four vCPUs of a shared Zen 4 at a load of 16 to 90, where whole shards of one build differ by 15%. Each vCPU had one process for each variant, and they took turns after each twentieth of a shard.
 A ratio is the median of CPU times within such groups, with its range. Tile variants were loaded into one process, and alternated on a block's six largest products.
 
 ## Result
@@ -19,6 +19,10 @@ A ratio is the median of CPU times within such groups, with its range. Tile vari
 | Winograd's form in five rows of eight | 0.912 (0.88 to 0.95) at that load | |
 | **Groups of whole tiles, and the loop's counters in registers** | 0.890 (0.88 to 0.94) | |
 | The same with 8 bits forward, as with `init_from` | 0.936 (0.91 to 0.95) | |
+| **The final code, measured again:** 16 and 12 shards | 0.846 (0.83 to 0.91): 6.7 s against 7.8 | 0.737 (0.69 to 0.75): 16.4 s against 22.3 |
+| The final code in numerics version 6, with c352daf4's bytes | 0.999 (0.98 to 1.03) | |
+
+The gain was smaller whenever c352daf4 itself was slower, probably because another hardware thread then used the adders. Intel's AVX-512 keeps the 8-bit tile, and gains nothing.
 
 ## AMD's tile
 
@@ -43,7 +47,7 @@ The products now run at 370 to 470 GOP/s with their packing, against 490 to 560 
 
 ## Which products have 7 bits
 
-I had planned only the backward ones, which does not reach 0.9. [convergence.md](convergence.md#7-bit-products) has the cost in tokens from scratch: about 1%, for 11% of the time.
+I had planned only the backward ones, which does not reach 0.9. [convergence.md](convergence.md#7-bit-products) has the cost in tokens from scratch: about 1%, for 11 to 15% of the time.
 A pretrained model is different. This is SmolLM2-135M's gradient against `"mixed"`, for 8 sequences of 512 tokens:
 
 | 7 bits in | Nothing | Backward | And forward: head | Attention's output | `ffn_down` | `qkv` | `ffn_up` | All |

@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 NOTABLE_IDLE_SHARE = 0.2
 INT8_EVIDENCE = (
     "int8 needed 0 to 1% more tokens for an equal loss, up to 124M parameters and 33M tokens.\n"
-    '  Longer runs are untested. Fine-tune in "mixed".'
+    '  Its 7 bits cost 1 to 2% more at 1M. Longer runs are untested. Fine-tune in "mixed".'
 )
 """See docs/internals/accuracy.md."""
 COARSE_TOKEN_RATIO = 1.05
