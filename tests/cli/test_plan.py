@@ -251,7 +251,47 @@ def test_permanent_steps_are_the_stored_ones_and_the_later_multiples(
 ):
     for name in names:
         (tmp_path / name).touch()
-    assert _count_permanent_steps(interval_steps, 100, tmp_path) == expected_count
+    storage = StorageConfig(keep_interval_steps=interval_steps)
+    assert _count_permanent_steps(storage, 100, tmp_path) == expected_count
+
+
+def test_keep_last_bounds_only_the_multiples_of_the_present_interval(tmp_path):
+    for step in (4, 10):
+        (tmp_path / f"permanent-checkpoint-{step}").touch()
+    storage = StorageConfig(keep_interval_steps=10, keep_last=3)
+    assert _count_permanent_steps(storage, 100, tmp_path) == 4
+
+
+@pytest.mark.parametrize(
+    ("tokens", "expected_steps"), [("1", 1), ("256", 2), ("257", 3), ("1.5k", 8), ("3e8", 1171877)]
+)
+def test_tokens_give_the_first_step_that_reaches_them(tmp_path, tokens, expected_steps):
+    """Steps 1 to 3 have 128 tokens, and later ones 256."""
+    amendments = [{"from_step": 4, "batch": {"sequences": 16}}]
+    path = write_run(tmp_path, batch={"sequences": 8}, amendments=amendments)
+    result = json.loads(run_cli("plan", path, "--json", "--gflops=1", "--tokens", tokens).stdout)
+    assert result["totals"]["steps"] == expected_steps
+    assert result["totals"]["tokens"] == 128 * (expected_steps + max(0, expected_steps - 3))
+
+
+def test_totals_are_the_steps_times_one_step(run_path):
+    options = ("--gflops=100", "--peers=4", "--keep-interval-steps=512", "--tokens=300B")
+    result = json.loads(run_cli("plan", run_path, "--json", *options, "--keep-last=5").stdout)
+    totals, prediction, disk = result["totals"], result["prediction"], result["disk"]
+    assert totals["days"] * 86_400 * prediction["tokens_per_s"] == pytest.approx(300e9, rel=1e-6)
+    assert totals["core_hours"] == pytest.approx(prediction["core_count"] * totals["days"] * 24)
+    assert sum(totals["sent_bytes"]) == pytest.approx(sum(totals["received_bytes"]))
+    assert (
+        totals["sent_bytes"][0] == totals["steps"] * prediction["links"][0]["sent_gradient_bytes"]
+    )
+    assert disk["permanent_bytes"] == 2.5 * disk["snapshots_bytes"]
+    assert "2,288,819 steps" in run_cli("plan", run_path, *options).stdout
+
+
+@pytest.mark.parametrize("option", ["--tokens=0", "--tokens=3GB", "--tokens=9e99", "--keep-last=1"])
+def test_invalid_length_or_count_names_its_option(run_path, option):
+    error = run_cli("plan", run_path, "--gflops=1", option, expected_status=2).stderr
+    assert option.partition("=")[0] in error
 
 
 def test_speed_is_measured_by_default(tmp_path):

@@ -60,7 +60,7 @@ def predict_disk_use(
     state_bytes = sum(list_chunk_bytes(run, layout, has_versions))
     written_count = step_count // interval_steps
     snapshot_count = min(written_count, SNAPSHOT_COUNT)
-    permanent_count = _count_permanent_steps(storage.keep_interval_steps, step_count, data_path)
+    permanent_count = _count_permanent_steps(storage, step_count, data_path)
     step_bytes = LOG_BYTES_PER_STEP + METRICS_BYTES_PER_STEP + peer_count * METRICS_BYTES_PER_LAB
     open_count = 1 + has_versions
     gradient_count = min(step_count, SNAPSHOT_COUNT * interval_steps + open_count)
@@ -85,9 +85,7 @@ def _estimate_clipped_ratio(run: RunConfig, layout: Layout) -> float:
     return min(min_ratio + _RATIO_PER_DOUBLING * doubling_count, max_ratio)
 
 
-def _count_permanent_steps(
-    interval_steps: int | None, last_step: int, data_path: Path | None
-) -> int:
+def _count_permanent_steps(storage: StorageConfig, last_step: int, data_path: Path | None) -> int:
     """Those of an earlier interval stay, and a multiple that the peer has passed is not stored."""
 
     def list_steps(*prefixes: str) -> set[int]:
@@ -97,9 +95,12 @@ def _count_permanent_steps(
         return {step for prefix in prefixes for step in list_numbered_files(directory, prefix)}
 
     permanent_steps = list_steps(PERMANENT_PREFIX, MARKER_PREFIX)
-    if not interval_steps:
+    if not (interval_steps := storage.keep_interval_steps):
         return len(permanent_steps)
     stored_steps = list_steps(*COMPLETE_PREFIXES)
     permanent_steps |= {step for step in stored_steps if step % interval_steps == 0}
     latest_step = min(last_step, max(stored_steps | permanent_steps, default=0))
-    return len(permanent_steps) + last_step // interval_steps - latest_step // interval_steps
+    other_count = sum(step % interval_steps > 0 for step in permanent_steps)
+    count = len(permanent_steps) - other_count
+    count += last_step // interval_steps - latest_step // interval_steps
+    return other_count + min(count, storage.keep_last or count)

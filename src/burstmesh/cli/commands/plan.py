@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from burstmesh.peer.memory_use import PeerMemory
     from burstmesh.planning.host_setup import HostSetup
     from burstmesh.planning.roofline import Prediction
+    from burstmesh.planning.run_totals import RunTotals
     from burstmesh.transfer.budget import MemoryPlan
 
 NOTABLE_IDLE_SHARE = 0.2
@@ -92,6 +93,13 @@ def print_plan(
     keep_interval_steps: Annotated[
         int | None, typer.Option(min=1, help="As in peer.toml. Default: that of a PEER_DIR.")
     ] = None,
+    keep_last: Annotated[
+        int | None, typer.Option(min=1, help="As in peer.toml. Default: that of a PEER_DIR.")
+    ] = None,
+    tokens: Annotated[
+        str | None,
+        typer.Option(metavar="COUNT", help="The run's length, such as 300B. Default: its steps."),
+    ] = None,
     simulate: Annotated[
         int,
         typer.Option(
@@ -118,6 +126,7 @@ def print_plan(
     from burstmesh.planning.hardware import Hardware, Lab
     from burstmesh.planning.kernel_speed import measure_gflops
     from burstmesh.planning.roofline import predict_step
+    from burstmesh.planning.run_totals import fit_phases, sum_phases
     from burstmesh.storage.reader import DATA_DIRECTORY_NAME
     from burstmesh.worker.amended_plans import plan_step_memory
 
@@ -140,6 +149,7 @@ def print_plan(
         with contextlib.suppress(InputError):  # A complete [model] table needs no base here.
             pin_revision(base)  # It caches the list of files for an offline start.
     phases = list_phases(amended_run)
+    phases = phases if tokens is None else fit_phases(phases, tokens)
     run = phases[-1].settings
     engine = create_engine(run)
     model_steps = {phase.settings.model: phase.steps.start for phase in phases}
@@ -198,14 +208,17 @@ def print_plan(
         if run.optimizer.name == "muon" and run.precision != "full"
     }
     prediction = predictions[-1]
-    run_s = sum(len(phase.steps) * p.step_s for phase, p in zip(phases, predictions, strict=True))
+    totals = sum_phases(phases, predictions)
     storage = load_peer_config(run_path).storage if run_path.is_dir() else StorageConfig()
     if keep_interval_steps:
         storage = replace(storage, keep_interval_steps=keep_interval_steps)
+    if keep_last and not storage.keep_interval_steps:
+        raise InputError("--keep-last needs --keep-interval-steps")
+    storage = replace(storage, keep_last=keep_last or storage.keep_last)
     gradient_bytes = max(p.gradient_bytes for p in predictions)
     data_path = run_path / DATA_DIRECTORY_NAME
     disk_use = predict_disk_use(
-        run, engine.layout, storage, run.steps, gradient_bytes, peer_count, data_path
+        run, engine.layout, storage, totals.steps, gradient_bytes, peer_count, data_path
     )
     disk_use = replace(disk_use, spill_bytes=peer_use.get_spill_disk_bytes(budget_bytes))
     simulated_times = []
@@ -222,7 +235,8 @@ def print_plan(
             "peer_memory": peer_use,
             "disk": disk_use,
             "prediction": prediction,
-            "run_s": run_s,
+            "run_s": totals.days * 86_400,
+            "totals": totals,
             "step_s_by_precision": {key: value.step_s for key, value in by_precision.items()},
             "step_s_by_resolution": step_s_by_resolution,
             "simulated_step_s": simulated_times,
@@ -240,10 +254,11 @@ def print_plan(
     _print_peer_memory(peer_use, budget_bytes, min_budget_bytes)
     _print_sizes("Disk of a peer, by the last step", disk_use)
     _print_traffic(prediction)
-    _print_times(prediction, run.steps, run_s)
+    _print_times(prediction, totals.steps, totals.days * 86_400)
     if simulated_times:
         print(f"  simulated      {', '.join(f'{time:.2f}' for time in simulated_times)} s")
     _print_core_use(prediction, int(sum(worker_counts)))
+    _print_totals(totals, sum(msgspec.structs.astuple(disk_use)))
     if step_s_by_resolution:
         _print_resolutions(*step_s_by_resolution.values())
     if by_precision:
@@ -355,6 +370,22 @@ def _print_core_use(prediction: "Prediction", worker_count: int) -> None:
     link_wait_s = prediction.roofline_s - prediction.forward_s - prediction.backward_s
     if link_wait_s > NOTABLE_IDLE_SHARE * prediction.roofline_s:
         print(f"  Warning: all cores wait for links for at least {link_wait_s:.2f} s of each step.")
+
+
+def _print_totals(totals: "RunTotals", disk_bytes: int) -> None:
+    print(
+        f"\nWhole run, without faults\n"
+        f"  length         {totals.steps:,} steps, {totals.tokens:,} tokens, "
+        f"{totals.days:.3g} days\n"
+        f"  all pools      {totals.core_hours:,.0f} core-hours\n"
+        f"  a peer's disk  {format_size(disk_bytes)}"
+    )
+    for name, sizes in (("upload", totals.sent_bytes), ("download", totals.received_bytes)):
+        daily_bytes = max(sizes) / totals.days
+        print(
+            f"  {name:<15}{format_size(max(sizes))} of the busiest peer between labs: "
+            f"{format_size(daily_bytes)} a day, {daily_bytes * 8e-6 / 86_400:,.0f} Mbit/s"
+        )
 
 
 def _print_resolutions(fine_s: float, coarse_s: float) -> None:
