@@ -62,3 +62,10 @@ a full disk at a multiple lost that step.
 | An empty marker file until the renaming | Chosen |
 | Rebuild a missed step later from the gradients | Needs a second state in memory, 12 bytes a parameter, and delays pruning on a disk that is full |
 | Hold the state until its snapshot is verified | Chosen. It puts one fsync and one read of the snapshot on this peer's path at each multiple, and a full disk stops the peer until there is room |
+
+## A bound on the permanent steps
+
+With the recipe's interval of 512, 301B tokens would leave 1.1 TiB of checkpoints. `keep_last` removes the oldest in the same call that prunes, so a full disk
+and a start escape through it too. A later multiple counts only up to the verified snapshot, and not if it is known to be corrupt. Steps of an earlier interval stay,
+since a change of that key has never deleted one. Demoting an expired step to an ordinary checkpoint was rejected: whether a step is permanent would then
+depend on the other files, and every reader asks that of the step alone.

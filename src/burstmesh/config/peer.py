@@ -65,6 +65,14 @@ class StorageConfig(Section, frozen=True, kw_only=True):
     snapshot_interval_steps: PositiveInt | None = None
     keep_interval_steps: PositiveInt | None = None
     """The state of every multiple of this is kept permanently."""
+    keep_last: PositiveInt | None = None
+    """Only the latest this many of those multiples stay."""
+
+    def __post_init__(self) -> None:
+        if self.keep_last and not self.keep_interval_steps:
+            raise ValueError(
+                "keep_last counts the multiples of keep_interval_steps, which is unset"
+            )
 
 
 class MetricsConfig(Section, frozen=True, kw_only=True):

@@ -140,6 +140,7 @@ def open_run(
     is_new_run: bool = False,
     member_count: int | None = None,
     keep_interval_steps: int | None = None,
+    keep_last: int | None = None,
     fork_id: str = "",
     founding_step: int = 0,
     founders_id: str = "",
@@ -183,6 +184,7 @@ def open_run(
                 member_count,
                 keep_interval_steps,
                 load_cached_state,
+                keep_last,
             )
         finally:  # This attempt may have replayed steps on the initial weights.
             create_state = partial(load_starting_state, run, layout, path, weights_hash)

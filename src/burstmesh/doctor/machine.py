@@ -187,7 +187,9 @@ class MachineChecks:
             yield Finding("ok", "disk", text)
             return
         advice = "free space, lower storage.snapshot_interval_steps"
-        advice += ", raise storage.keep_interval_steps" * bool(use.permanent_bytes)
+        advice += ", raise storage.keep_interval_steps, set storage.keep_last" * bool(
+            use.permanent_bytes
+        )
         yield Finding("error", "disk", f"{text}; {advice}, or move the directory")
 
     def _check_ports(self) -> Iterator[Finding]:

@@ -237,6 +237,7 @@ class PeerBudget:
                 self._config.storage.keep_interval_steps,
                 identity.fork_id,
                 identity.founding_step,
+                self._config.storage.keep_last,
             )
             free_needed_space(store, directory, partial(self._count_missing_bytes, needed_bytes))
 

@@ -112,6 +112,7 @@ class OpenedPeer:
                 directory,
                 member_count=len(members),
                 keep_interval_steps=config.storage.keep_interval_steps,
+                keep_last=config.storage.keep_last,
                 fork_id=load_fork_id(directory / FOUNDERS_FILE_NAME),
                 founding_step=load_founding_step(directory / FOUNDERS_FILE_NAME),
                 founders_id=read_founders_id(directory / FOUNDERS_FILE_NAME),

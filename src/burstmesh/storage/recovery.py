@@ -48,6 +48,7 @@ def recover_store(
     member_count: int | None,
     keep_interval_steps: int | None = None,
     load_cached_state: LoadCachedState = lambda verify_state: None,
+    keep_last: int | None = None,
 ) -> tuple[Store, RestoredState]:
     """Claim `directory`, make all that it reads as durable, and restore its latest state.
 
@@ -64,6 +65,7 @@ def recover_store(
             keep_interval_steps,
             identity.fork_id,
             identity.founding_step,
+            keep_last,
         )
 
     try:

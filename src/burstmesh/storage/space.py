@@ -7,7 +7,7 @@ from collections.abc import Callable, Container
 from burstmesh.storage import gradients
 from burstmesh.storage.files import Directory, DiskFullError
 from burstmesh.storage.log_entries import StoredData
-from burstmesh.storage.snapshots import CHECKPOINT_PREFIX, PARTIAL_PREFIX, PREFIX
+from burstmesh.storage.snapshots import CHECKPOINT_PREFIX, PARTIAL_PREFIX, PERMANENT_PREFIX, PREFIX
 from burstmesh.storage.store import Store
 
 logger = logging.getLogger(__name__)
@@ -72,14 +72,16 @@ def _count_removable_bytes(store: Store, directory: Directory, snapshot_step: in
         for step in snapshots.list_steps(prefix)
         if step < snapshot_step and not store.is_permanent_step(step)
     ]
+    names += [f"{PERMANENT_PREFIX}{step}" for step in store.list_expired_steps(snapshot_step)]
     return sum(map(directory.get_size, names))
 
 
 def _prune_files(store: Store, snapshot_step: int) -> bool:
     has_old_gradients = any(step <= snapshot_step for step in store.gradients.list_steps())
+    has_expired_steps = bool(store.list_expired_steps(snapshot_step))
     with contextlib.suppress(DiskFullError):  # The next call repeats a refused renaming.
         store.prune_behind(snapshot_step)
-    return has_old_gradients
+    return has_old_gradients or has_expired_steps
 
 
 def _remove_corrupt_snapshot(store: Store, snapshot_step: int, download_step: int) -> bool:

@@ -3,7 +3,6 @@
 import contextlib
 import logging
 from collections.abc import Callable
-from functools import partial
 
 import msgspec
 
@@ -54,6 +53,7 @@ class Store:
         keep_interval_steps: int | None = None,
         fork_id: str = "",
         founding_step: int = 0,
+        keep_last: int | None = None,
     ) -> None:
         self._fork_id = fork_id
         self.fingerprint = fingerprint
@@ -71,7 +71,7 @@ class Store:
         self.corrupt_permanent_steps: set[int] = set()
         self.max_recent_log_bytes = MAX_RECENT_LOG_BYTES
         self._layout = layout
-        self._keep_interval_steps = keep_interval_steps
+        self._keep_interval_steps, self._keep_last = keep_interval_steps, keep_last
         self._marked_steps = set(self.snapshots.list_steps(MARKER_PREFIX))
         """The steps that an earlier process has made permanent, perhaps without storing them."""
         self._scrubbed_step = 0
@@ -79,6 +79,22 @@ class Store:
     def is_permanent_step(self, step: int) -> bool:
         is_multiple = self._keep_interval_steps and step % self._keep_interval_steps == 0
         return bool(is_multiple) or step in self._marked_steps
+
+    def list_expired_steps(self, snapshot_step: int) -> list[int]:
+        """Return the permanent checkpoints that `keep_last` later multiples have replaced.
+
+        Multiples count only up to the verified snapshot, and only if they are not known as corrupt.
+        """
+        if not (self._keep_last and (interval := self._keep_interval_steps)):
+            return []
+        steps = {
+            s for s in self.snapshots.list_all_steps() if s <= snapshot_step and s % interval == 0
+        }
+        intact_steps = steps - {*self.corrupt_steps} - self.corrupt_permanent_steps
+        first_step = min(sorted(intact_steps)[-self._keep_last :], default=0)
+        is_full = len(intact_steps) >= self._keep_last
+        permanent_steps = self.snapshots.list_steps(PERMANENT_PREFIX) if is_full else []
+        return [step for step in permanent_steps if step in steps and step < first_step]
 
     def is_removable_snapshot(self, step: int) -> bool:
         """Return whether `step` has a snapshot or checkpoint that is not permanent."""
@@ -210,9 +226,12 @@ class Store:
 
     def prune_behind(self, snapshot_step: int) -> None:
         """Turn what precedes the verified snapshot into checkpoints, and remove its gradients."""
-        thin_checkpoints = partial(
-            self._thin_checkpoints, snapshot_step, lambda _: MAX_CHECKPOINT_COUNT
-        )
+
+        def thin_checkpoints() -> None:
+            for step in self.list_expired_steps(snapshot_step):
+                self.snapshots.remove(step, PERMANENT_PREFIX)
+            self._thin_checkpoints(snapshot_step, lambda _: MAX_CHECKPOINT_COUNT)
+
         with contextlib.suppress(WriteError, InputError):  # It must not keep the gradients.
             thin_checkpoints()
         old_steps = [step for step in self.snapshots.list_steps() if step < snapshot_step]
@@ -259,7 +278,7 @@ class Store:
             if is_intact or (not has_mismatch and self.is_snapshot_intact(step)):
                 self.unverified_steps.discard(step)
                 self.corrupt_steps.pop(step, None)
-            elif step in permanent_steps:
+            elif step in snapshots.list_steps(PERMANENT_PREFIX):  # Unless it has just expired.
                 logger.warning("the permanent checkpoint of step %d is corrupt", step)
                 self.unverified_steps.discard(step)
                 self.corrupt_permanent_steps.add(step)

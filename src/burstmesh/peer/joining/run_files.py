@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
-from burstmesh.config.peer import StorageConfig, load_peer_config, load_peer_run_config
+from burstmesh.config.peer import load_peer_config, load_peer_run_config
 from burstmesh.config.pretrained import list_model_files, select_export_files
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
 from burstmesh.directory.amendments import read_committed_amendments
@@ -99,6 +99,6 @@ def collect_run_files(
         data=replace(run.data, manifest=None, tokenizer=tokenizer),
         amendments=committed.amendments or approved,
     )
-    storage = StorageConfig(keep_interval_steps=config.storage.keep_interval_steps)
+    storage = replace(config.storage, snapshot_interval_steps=None)
     run_text = ("" if is_checked else UNCHECKED_BASE_COMMENT) + format_run_config(run)
     return RunOffer(run_text, approved, config.relays, storage, sorted(paths)), paths
