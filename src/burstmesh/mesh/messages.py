@@ -234,7 +234,7 @@ class SpeedReport(_Report, frozen=True):
     lan_bytes_per_s: float | None = None
     cpu: CpuReport | None = None
     backlogged_members: tuple[str, ...] = ()
-    """Those for which data is waiting."""
+    """Those for which data is waiting. Only a leader hears of others than itself."""
     is_probed: bool = False
     """This process has completed a probe of its links."""
     probe: ProbeRequest | None = None
@@ -379,8 +379,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     membership: MembershipReport = MembershipReport()
     pool: PoolReport = PoolReport()
     steps: dict[int, StepReport] = msgspec.field(default_factory=dict)
-    awaited_senders: dict[int, tuple[str, ...]] = msgspec.field(default_factory=dict)
-    """By step, the labs whose sums the peer lacks for the chunks that it owns."""
+    awaited_senders: dict[int, ShardSet] = msgspec.field(default_factory=dict)
+    """By step, the indices of the members whose sums the peer lacks for the chunks that it owns."""
     faults: FaultReport = FaultReport()
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
@@ -520,3 +520,14 @@ MeshMessage: TypeAlias = (
     | paxos.Recover
     | paxos.RecoverReply
 )
+
+REPEATED_FIELDS = (
+    (Heartbeat, "links.live_members"),
+    (Heartbeat, "links.relay_names"),
+    (Heartbeat, "links.loss_limited_names"),
+    (Heartbeat, "vote.incarnations"),
+    (Heartbeat, "check_results"),
+    (paxos.Accept, "incarnations"),
+    (paxos.Accepted, "incarnations"),
+)
+"""See `WireProtocol`. These types must never have a payload."""
