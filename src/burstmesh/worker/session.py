@@ -5,7 +5,14 @@ from typing import Any, TypeAlias
 
 from burstmesh.net.frames import WireProtocol
 from burstmesh.runtime import Buffer, Link, Runtime
-from burstmesh.transfer.messages import Registration, Rejection, Setup, create_session_protocol
+from burstmesh.transfer.host_total import allocate_segment
+from burstmesh.transfer.messages import (
+    Registration,
+    Rejection,
+    Setup,
+    TotalSegmentSpec,
+    create_session_protocol,
+)
 from burstmesh.transfer.weight_store import WeightStore
 from burstmesh.worker.canary_runner import CanaryRunner
 from burstmesh.worker.worker import WorkerResources, WorkerStateMachine
@@ -47,13 +54,16 @@ class WorkerSession:
         self._on_exit = on_exit
         self._refusal: str | None = None
         self._has_setup = False
+        self._total_location = ""
 
     def handle_open(self, link: Link) -> None:
         if self.worker:
             self.worker.handle_open(link)
         elif link is self.peer_link:
             self.has_connected = True
-            link.send(self._create_registration())
+            registration = self._create_registration()
+            self._total_location = registration.total_location
+            link.send(registration)
 
     def handle_message(self, link: Link, message: Any, payload: Buffer) -> None:
         if link is self.peer_link and isinstance(message, Setup):
@@ -82,12 +92,25 @@ class WorkerSession:
         elif self.worker:
             self.worker.handle_close(link)
 
-    def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore]:
+    def _load_resources(self, setup: Setup) -> tuple[WorkerResources, WeightStore, int]:
         resources = self._load_engine(setup)
-        return resources, resources.create_store(setup)
+        total_epoch, location, plan = 0, self._total_location, setup.plan
+        self._total_file = resources.shared_memory.open_file(location) if plan.total_bytes else None
+        if self._total_file:
+            segment, chunks = (
+                TotalSegmentSpec.from_plan(location, plan),
+                resources.layout.gradient_chunks,
+            )
+            total_epoch = allocate_segment(self._total_file, segment, len(chunks))
+        return resources, resources.create_store(setup), total_epoch
 
     def _start_worker(
-        self, link: Link, setup: Setup, resources: WorkerResources, store: WeightStore
+        self,
+        link: Link,
+        setup: Setup,
+        resources: WorkerResources,
+        store: WeightStore,
+        total_epoch: int,
     ) -> None:
         """The worker is ready once it has passed a canary."""
         beacon = next(filter(resources.shared_memory.can_reach, setup.beacons), None)
@@ -109,6 +132,7 @@ class WorkerSession:
                     link,
                     lambda to: self._connect(to, protocol),
                     canaries,
+                    total_epoch,
                 )
 
         canaries.run_canary(setup.canary, create_worker)
