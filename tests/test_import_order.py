@@ -27,6 +27,7 @@ IMPORT_ORDER = [
     "mesh",
     "directory",
     "reference",
+    "generation",
     "monitoring",
     "peer",
     "planning",

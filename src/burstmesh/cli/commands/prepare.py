@@ -41,7 +41,10 @@ def prepare_text(
         str | None, typer.Option(help="A Hugging Face name, a directory or a tokenizer.json.")
     ] = None,
     vocab_size: Annotated[
-        int | None, typer.Option(min=257, help="Train a new BPE tokenizer of this size instead.")
+        int | None,
+        typer.Option(
+            min=257, help="Train a BPE tokenizer instead, which llama.cpp cannot convert."
+        ),
     ] = None,
     field: Annotated[
         str | None, typer.Option(help="The field or column. Default: text, or messages.")
@@ -141,6 +144,12 @@ def prepare_text(
         _print_pending_shares(state)
         return
     _print_notes(state, options.allow_duplicates)
+    if not tokenizer and (vocab_size or not sample):
+        print(
+            "note: llama.cpp's converter refuses a model with this new tokenizer; if you need "
+            "that, prepare with a published --tokenizer before you train",
+            file=sys.stderr,
+        )
     directory = glob.escape(resolve_path("", output))
     source = tokenizer or str(output)
     source = resolve_path("", Path(source)) if os.path.exists(source) else source

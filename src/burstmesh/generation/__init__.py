@@ -1,0 +1,1 @@
+"""Samples text from a committed step, without PyTorch."""
