@@ -1,6 +1,7 @@
 """The messages among peers. Each may be lost, repeated or reordered."""
 
-from functools import reduce
+from collections import Counter
+from functools import cached_property, reduce
 from operator import or_
 from typing import Literal, TypeAlias
 
@@ -301,7 +302,7 @@ class PoolReport(_Report, frozen=True):
         return self.working_step >= step or step in self.later_steps
 
 
-class StepReport(_Report, frozen=True):
+class StepReport(_Report, frozen=True, dict=True):
     plan_version: PlanVersion | None = None
     epoch: int = 0
     """See `MeshStep`."""
@@ -315,8 +316,16 @@ class StepReport(_Report, frozen=True):
 
     def get_received_mask(self, shards: ShardRange) -> int:
         """Return the chunks of which the peer has received the sum over `shards`."""
-        sums = (pool_sum for receipt in self.receipts for pool_sum in receipt.pool_sums)
-        return reduce(or_, (chunks.mask for key, chunks in sums if key == shards), 0)
+        return self._received_masks[shards]
+
+    @cached_property
+    def _received_masks(self) -> Counter[ShardRange]:
+        """A leader asks for each pair of labs in each tick."""
+        masks = Counter[ShardRange]()
+        for receipt in self.receipts:
+            for shards, chunks in receipt.pool_sums:
+                masks[shards] |= chunks.mask
+        return masks
 
 
 class FaultReport(_Report, frozen=True):

@@ -59,6 +59,11 @@ from burstmesh.storage.votes import VoteFile
 from burstmesh.training.partial import CheckedPartial, StepId
 from burstmesh.training.record import StepRecord
 from burstmesh.training.shards import ShardSet
+from burstmesh.transfer.deferred import DeferredCall
+
+BATCHED_MEMBER_COUNT, BATCH_DELAY_S = 32, 0.02
+"""An update passes over all members, and in a start every heartbeat asks for one. So those wait
+this long for each such count of members."""
 
 
 class MeshNode:
@@ -84,6 +89,7 @@ class MeshNode:
         """The lab is configured to have no workers, so it cannot confirm a divergence."""
         self._ports, self._runtime = ports, ports.runtime
         self._is_update_scheduled = False
+        self._batched_update = DeferredCall(ports.runtime, self._schedule_update)
         runtime, name = ports.runtime, settings.name
 
         self.neighbors = neighbors = Neighbors(
@@ -304,7 +310,10 @@ class MeshNode:
             or previous.role != heartbeat.role
             or sender not in self.neighbors.reachable
         ):
-            self._schedule_update()
+            if batch_count := len(self.consensus.members) // BATCHED_MEMBER_COUNT:
+                self._batched_update.schedule(batch_count * BATCH_DELAY_S)
+            else:
+                self._schedule_update()
 
     def _handle_tick(self) -> None:
         self.neighbors.update_links(self.ticker.interval_s)
