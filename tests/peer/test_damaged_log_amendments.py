@@ -10,11 +10,7 @@ from burstmesh import api
 from burstmesh.config.members import Member, format_members, load_members
 from burstmesh.directory import fork as fork_module
 from burstmesh.directory.amendments import load_amended_run, read_committed_amendments
-from burstmesh.directory.approval_files import (
-    LEDGER_FILE_NAME,
-    OWN_APPROVALS_FILE_NAME,
-    load_amendment_approval,
-)
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES
 from burstmesh.directory.unconfirmed_mark import UNCONFIRMED_MARK, has_unconfirmed_mark
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
@@ -25,6 +21,7 @@ from burstmesh.storage.reader import StoredRun, find_lost_log_end, read_steps
 from burstmesh.storage.votes import VOTE_FILE_NAMES
 from burstmesh.training.record import hash_bytes
 from tests.peer.test_approvals import approve_rate, create_mesh
+from tests.support.decisions import load_amendment_approval
 from tests.support.meshes import run_peers, wait_until
 from tests.support.runs import run_cli
 
@@ -65,7 +62,7 @@ def test_commands_report_a_lone_members_log_that_ends_before_its_snapshot(tmp_pa
 
 
 def create_corrupt_parent(tmp_path, is_amended=True):
-    """Return a member's directory. Its last record, of step 4, is corrupt."""
+    """Return a member's directory. The record of step 4 is corrupt, and `log-tail` is lost."""
     peers = create_mesh(tmp_path, [1, 0]).peers
     with run_peers(peers, until_step=3):
         pass
@@ -78,6 +75,7 @@ def create_corrupt_parent(tmp_path, is_amended=True):
     content = bytearray((path := directory / "data/log").read_bytes())
     content[-40] ^= 1
     path.write_bytes(content)
+    (directory / "data/log-tail").unlink()
     assert read_committed_amendments(directory) == (3, ())
     members = [m for m in load_members(directory / "members.toml") if m.name == peers[0].name]
     (tmp_path / "members.toml").write_text(format_members(members))
@@ -129,7 +127,7 @@ def test_fork_ignores_an_approval_that_a_later_vote_lacks(tmp_path):
 @pytest.mark.parametrize("has_corrupt_approvals", [False, True])
 def test_fork_approves_no_list_if_a_lost_step_may_have_changed_it(tmp_path, has_corrupt_approvals):
     remove_votes(directory := create_corrupt_parent(tmp_path))
-    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if has_corrupt_approvals else ():
+    for name in REQUEST_FILE_NAMES if has_corrupt_approvals else ():
         (directory / name).write_text("corrupt")
     output = fork_parent(directory, fork := tmp_path / "fork")
     assert load_amendment_approval(fork) is None
@@ -174,7 +172,11 @@ def test_fork_of_a_lone_member_with_a_corrupt_tail_ignores_a_pending_approval(tm
     (peer,) = peers = create_mesh(tmp_path, [1]).peers
     with run_peers(peers, until_step=4):
         pass
-    sizes = {path: path.stat().st_size for path in peer.directory.glob("data/log*")}
+    sizes = {
+        path: path.stat().st_size
+        for path in peer.directory.glob("data/log*")
+        if "tail" not in path.name
+    }
     with run_peers(peers, until_step=6):
         pass
     approve_rate(peer, 20)
@@ -248,7 +250,7 @@ def test_fork_of_an_unstarted_fork_approves_no_unconfirmed_list(tmp_path, decisi
         approve_rate(LocalPeer(fork, [], []), 4)
     if decision == "withdrawn":
         run_cli("amend", fork, "--withdraw")
-    for name in (LEDGER_FILE_NAME, OWN_APPROVALS_FILE_NAME) if decision == "corrupt" else ():
+    for name in REQUEST_FILE_NAMES if decision == "corrupt" else ():
         (fork / name).write_text("corrupt")
     output = fork_parent(fork, second_fork := tmp_path / "second")
     assert load_amendment_approval(second_fork) is None

@@ -7,15 +7,16 @@ from msgspec import structs
 
 from burstmesh.config.pool import PoolConfig
 from burstmesh.config.run import Amendment, BatchConfig
-from burstmesh.mesh.consensus import amendments, election, paxos, recovery
+from burstmesh.mesh.consensus import election, paxos, recovery
 from burstmesh.mesh.consensus.core import Consensus
 from burstmesh.mesh.consensus.paxos import Accept, Accepted
 from burstmesh.mesh.consensus.voter import VoteWriter
-from burstmesh.mesh.contribution import Contribution
+from burstmesh.mesh.decisions import state
 from burstmesh.mesh.replication.catch_up import CatchUp
 from burstmesh.mesh.replication.replica import Replica
 from burstmesh.mesh.replication.retention import Retention
 from burstmesh.mesh.step import OpenSteps
+from burstmesh.mesh.tokens.supply import TokenSupply
 from burstmesh.storage.files import WriteError
 from burstmesh.storage.gradients import GradientFiles
 from burstmesh.storage.votes import VoteFile
@@ -165,16 +166,16 @@ def name_weights_by_step(monkeypatch):
 
 
 def let_a_minority_amend(monkeypatch):
-    monkeypatch.setattr(amendments, "get_majority", lambda member_count: 1)
+    monkeypatch.setattr(state, "get_majority", lambda member_count: 1)
 
 
 def keep_outdated_tokens(monkeypatch):
-    def set_run(original, contribution, run, first_step):
-        tokens = contribution._tokens
-        original(contribution, run, first_step)
-        contribution._tokens = tokens
+    def set_run(original, supply, run, first_step):
+        steps = supply._steps
+        original(supply, run, first_step)
+        supply._steps = steps
 
-    wrap_method(monkeypatch, Contribution, "set_run", set_run)
+    wrap_method(monkeypatch, TokenSupply, "set_run", set_run)
 
 
 def count_superseded_replies(monkeypatch):
@@ -300,7 +301,7 @@ def kill_all_after_a_failed_sync_of_the_gradient(simulation):
         (
             ignore_accepted_records,
             kill_all_when_one_peer_has_committed,
-            "P1.* has another record",
+            "P1.* has another entry",
         ),
         (
             prune_before_snapshot_is_durable,

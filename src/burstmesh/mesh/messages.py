@@ -7,8 +7,6 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.approvals import ApprovalSequences, ApprovalSet
-from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
@@ -354,6 +352,7 @@ class FetchReport(_Report, frozen=True):
     """The distinct items that this process has fetched since its last commit."""
     logged_step: int = 0
     """The last step of the peer's log, if its state is behind that, and otherwise 0."""
+    has_corpus: bool = False
 
 
 class LogReport(_Report, frozen=True):
@@ -364,12 +363,12 @@ class LogReport(_Report, frozen=True):
     """See `HeadComparison`."""
 
 
-class ApprovalReport(_Report, frozen=True):
-    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    saved_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    """Those of the approvals that are durable on the peer's disk."""
-    expected_amendments: Amendments | None = None
-    """Those that the peer expects the next record to hold, unless they are the committed ones."""
+class DecisionReport(_Report, frozen=True):
+    approval_ids: tuple[int, ...] = ()
+    """The lab's unlogged approvals and withdrawals. The leader logs them before the next step."""
+    entry_count: int = 0
+    """Of the control entries in the peer's log."""
+    has_accepted_entry: bool = False
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -393,7 +392,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
     log: LogReport = LogReport()
-    approvals: ApprovalReport = ApprovalReport()
+    decisions: DecisionReport = DecisionReport()
 
     @property
     def role(self) -> tuple[object, ...]:
@@ -412,37 +411,6 @@ class Padding(Message, frozen=True):
     """Its payload only fills a link that is being probed."""
 
 
-class Approvals(Message, frozen=True):
-    """Those that the recipient's heartbeat lacks."""
-
-    approvals: ApprovalSet
-
-
-UpgradeState: TypeAlias = Literal["staged", "due", "ready", "failed"]
-"""Before its step, after it, after a majority's and a further check, or after a failed check."""
-
-
-class UpgradeOffer(msgspec.Struct, frozen=True):
-    """A peer's staged upgrade."""
-
-    step: int
-    version: str
-    state: UpgradeState
-
-
-class UpgradeReport(Message, frozen=True, kw_only=True):
-    """Handshakes carry it between any two versions, so new fields must be optional and last."""
-
-    run_id: str
-    approver_id: str
-    version: str
-    offer: UpgradeOffer | None
-    step: int
-    """The highest one that the sender knows to be committed."""
-    membership_step: int
-    member_ids: tuple[str, ...]
-
-
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
     """Names records from `step` on, a part of its gradient or snapshot, or one of a manifest."""
 
@@ -459,6 +427,29 @@ class Fetch(Message, frozen=True):
 class FetchReply(Message, frozen=True):
     key: ItemKey
     is_found: bool
+
+
+class TokenKey(msgspec.Struct, frozen=True, array_like=True):
+    step: int
+    settings_id: bytes
+    shards: ShardSet
+
+
+class TokenRequest(Message, frozen=True):
+    key: TokenKey
+    needs_rows: bool
+    """Otherwise the sender only compares the digest with another member's."""
+    needs_new_read: bool = False
+    """The rows in the recipient's memory may be corrupt."""
+
+
+class TokenReply(Message, frozen=True):
+    """The payload is the result of `encode_rows`, if the request was for the rows."""
+
+    key: TokenKey
+    digest: bytes
+    """Of the hashes that the rows got when the sender read them."""
+    error: str = ""
 
 
 class Submit(Message, frozen=True):
@@ -482,8 +473,6 @@ class ControlEntries(Message, frozen=True):
 MeshMessage: TypeAlias = (
     Heartbeat
     | Padding
-    | Approvals
-    | UpgradeReport
     | Plan
     | PoolSum
     | FinishedChunk
@@ -492,6 +481,8 @@ MeshMessage: TypeAlias = (
     | RepetitionMismatch
     | Fetch
     | FetchReply
+    | TokenRequest
+    | TokenReply
     | Submit
     | FetchEntries
     | ControlEntries

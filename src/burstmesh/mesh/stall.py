@@ -14,7 +14,7 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return f"a majority's amendment: {node.faults.loss_halt.verdict}"
     is_paused = replica.head.step < replica.run.last_step
     is_fencing = consensus.state.is_fencing
-    if node.is_finished and not is_fencing and (is_paused or node.completion.is_confirmed):
+    if node.is_finished and not is_fencing and (is_paused or node.decisions.is_run_finished):
         return "nothing: the last step is committed"
     if node.disk.error:
         return f"{'disk space' if node.disk.is_full else 'the disk'}: {node.disk.error}"
@@ -41,8 +41,6 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return "membership: this peer's key is not among the committed members"
     if consensus.name in consensus.absent_names:
         return "membership: this fork refuses this peer's key, which its parent has dropped"
-    if node.is_finished and node.amendments.is_extension_approved:
-        return "the peers of the labs that have approved an extension"
     if node.is_finished and not (consensus.is_recovering or is_fencing):
         return f"a majority to confirm that step {replica.head.step} is the last"
     if majority_wait := _describe_missing_majority(node):
@@ -51,12 +49,12 @@ def describe_wait(node: MeshNode, pool_wait: str) -> str:
         return _describe_recovery(node)
     if names := node.catch_up.log_exchange.list_holders():
         return f"the records from step {step} on, which {', '.join(names)} has logged"
-    if node.amendments.lacks_fork_step:
-        fork_step = node.amendments.history.fork_step
+    if node.decisions.lacks_fork_step:
+        fork_step = node.decisions.fork_step
         return f"a member that holds step {fork_step}, where this fork begins"
     if is_fencing:
         return _describe_fence(node)
-    if node.amendments.is_fork_undecided:
+    if node.decisions.is_fork_undecided:
         return "a majority for one list of amendments, which a fork's first step needs"
     if node.contribution.are_weights_disputed:
         return "another lab to confirm this peer's weights digest, which one has contradicted"
@@ -117,16 +115,16 @@ def _describe_step_wait(node: MeshNode, pool_wait: str) -> str:
         return repetition_wait
     if all_reduce.is_complete:
         return f"the vote on step {step_id.step}, led by {node.leadership.leader}"
+    if node.contribution.corpus_error:
+        return f"the corpus: {node.contribution.corpus_error}"
     if plan is None:
         return f"a plan from {node.leadership.leader}"
     if failures := [f for f in node.faults.divergence.failures if f.step_id == step_id]:
         return f"another lab to repeat the shards of {failures[0].name}: {failures[0].message}"
-    if node.contribution.corpus_error:
-        return f"the corpus: {node.contribution.corpus_error}"
     if any(w.is_computing and w.step.number <= step_id.step for w in node.contribution.open_steps):
         return f"this peer's pool: {pool_wait}"
-    if node.contribution.is_reading(step_id.step):
-        return "the corpus: a read is in progress"
+    if token_wait := node.driver.tokens.describe_wait(step_id.step):
+        return f"the corpus: {token_wait}"
     computing = {
         assignment.name
         for assignment in plan.assignments

@@ -2,21 +2,17 @@
 
 import itertools
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from functools import partial
 
 from msgspec.structs import asdict, replace
 
 from burstmesh.config.amendments import find_first_change, get_settings_id
-from burstmesh.config.run import Amendments
-from burstmesh.errors import UnavailableError
 from burstmesh.mesh.all_reduce import AllReduce, check_shard_range
-from burstmesh.mesh.consensus.amendments import AmendmentSelector
-from burstmesh.mesh.consensus.approvals import ApprovalLedger
 from burstmesh.mesh.consensus.decision import StepDecision
-from burstmesh.mesh.consensus.election import Election
 from burstmesh.mesh.context import MAX_STEP, MeshContext
 from burstmesh.mesh.contribution import Contribution
+from burstmesh.mesh.decisions.tracker import DecisionTracker
 from burstmesh.mesh.faults import FaultMonitor
 from burstmesh.mesh.gross_errors import GrossErrorGate
 from burstmesh.mesh.member_tracker import MemberTracker
@@ -31,7 +27,8 @@ from burstmesh.mesh.replication.recomputation import Recomputation
 from burstmesh.mesh.replication.replica import Publication
 from burstmesh.mesh.replication.verified_state import CHANGED_CHUNK_FAULT
 from burstmesh.mesh.step import MeshStep, OpenSteps
-from burstmesh.mesh.step_contribution import Tokens, WorkerPool
+from burstmesh.mesh.step_contribution import WorkerPool
+from burstmesh.mesh.tokens.supply import TokenSupply
 from burstmesh.runtime import Buffer
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
@@ -50,14 +47,12 @@ class StepDriver:
         self,
         context: MeshContext,
         pool: WorkerPool,
-        ledger: ApprovalLedger,
-        amendments: AmendmentSelector,
-        election: Election,
+        decisions: DecisionTracker,
         members: MemberTracker,
         faults: FaultMonitor,
     ) -> None:
-        self._context, self._pool, self._amendments = context, pool, amendments
-        self._election, self._members, self._faults = election, members, faults
+        self._context, self._pool, self._decisions = context, pool, decisions
+        self._members, self._faults = members, faults
         self._consensus, self._catch_up = context.consensus, context.catch_up
         self._runtime = runtime = context.runtime
         self._replica = replica = context.replica
@@ -74,18 +69,11 @@ class StepDriver:
         self.planner = Planner(runtime, self.run, self._layout, self.steps.get_plans)
         self.speed = SpeedMeter(context, self.steps.get_plans)
 
-        def read_shards(step: int, indices: Iterable[int], amendments: Amendments) -> Tokens:
-            if not (state := replica.state).step and state.placeholder_reason:
-                raise UnavailableError(state.placeholder_reason)
-            return context.ports.read_shards(step, indices, amendments)
-
+        self.tokens = TokenSupply(
+            runtime, neighbors, replica, context.ports.corpus, lambda: membership.names
+        )
         self.contribution = Contribution(
-            runtime,
-            neighbors,
-            pool,
-            read_shards,
-            self.steps,
-            len(self._layout.gradient_chunks),
+            runtime, neighbors, pool, self.tokens, self.steps, len(self._layout.gradient_chunks)
         )
         self.contribution.set_run(self.run, 1)
         self.contribution.on_progress = self._handle_pool_progress
@@ -107,8 +95,7 @@ class StepDriver:
             context.consensus,
             context.catch_up,
             lambda: self.last_step,
-            ledger,
-            amendments,
+            decisions,
             membership,
             context.control,
         )
@@ -185,6 +172,7 @@ class StepDriver:
         if not catch_up.download:
             self._replica.write_requested_snapshot()
         self.repetitions.expire_requests()
+        self.tokens.update_transfers()
         self.decide_step()
 
     def handle_fault(self) -> None:
@@ -285,6 +273,7 @@ class StepDriver:
             **(asdict(speed.cpu) if speed.cpu else {}),
         )
         self.steps.get_step(plan.step).set_plan(plan)
+        self.tokens.record_plan(plan)
         self.contribution.follow_plans()
         self._schedule_overlap()
 
@@ -339,12 +328,8 @@ class StepDriver:
 
     def _select_amendments(self) -> bool:
         """Return whether the replica has the amendments that the next step needs."""
-        if record := self.decision.get_record():
-            amendments = record.amendments
-        else:
-            reachable = self._neighbors.reachable
-            leader = self._election.get_leader(reachable)
-            amendments = self._amendments.select_amendments(leader, reachable)
+        record = self.decision.get_record()
+        amendments = record.amendments if record else self._decisions.select_amendments()
         self._replica.expect_amendments(amendments)
         if self._follow_run():
             self.decision.start_step()

@@ -6,8 +6,10 @@ import math
 from collections import Counter
 
 from burstmesh.config.members import Member
+from burstmesh.mesh.decisions.commands import ApproveMembers
 from burstmesh.mesh.node import MeshNode
 from burstmesh.net.frames import WireProtocol
+from burstmesh.net.link import SocketLink
 from burstmesh.net.member_network import MemberNetwork
 from burstmesh.peer.stream_scaler import StreamScaler
 from burstmesh.runtime import Identity, Link, LinkStatistics
@@ -98,9 +100,12 @@ class MemberRouter:
 
     def _report_approval(self) -> None:
         membership = self._node.membership
-        _, approval = self._node.ledger.approvals.get_decisions(membership.own_member)
-        is_outstanding = approval and approval.is_outstanding(membership.pinned_members_step)
-        self._relays.set_approved_members(approval.members if approval and is_outstanding else ())
+        approval = self._node.decisions.own.find_approval("members")
+        base = (membership.pinned_members_step, 0)
+        if isinstance(approval, ApproveMembers) and approval.base == base:
+            self._relays.set_approved_members(approval.members)
+        else:
+            self._relays.set_approved_members(())
 
     def _is_relay_needed(self, name: str) -> bool:
         """A guest may find this peer's port closed too."""
@@ -147,6 +152,9 @@ class MemberRouter:
         ):
             self._relays.close_registrations()  # Its own NAT has probably restarted.
             closing = broken
+        for link, (_, tick_count, _) in self._progress.items():
+            if not tick_count and isinstance(link, SocketLink) and link.has_broken_stream:
+                closing.append(link)
         for link in closing:
             logger.info("closing the silent link to %s", link.remote.name)
             link.close()

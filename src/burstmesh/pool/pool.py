@@ -23,7 +23,7 @@ from burstmesh.pool.audits.local_worker import PrepareLauncher
 from burstmesh.pool.audits.rotation import SampleRotation
 from burstmesh.pool.context import PoolContext
 from burstmesh.pool.demand import MeshState
-from burstmesh.pool.fault_records import FaultLedger, FaultRecordStorage
+from burstmesh.pool.fault_records import FaultLedger, FaultRecords, FaultRecordStorage
 from burstmesh.pool.listener import PoolListener
 from burstmesh.pool.membership import MAX_OPEN_STEPS
 from burstmesh.pool.probes import Probes
@@ -86,7 +86,7 @@ class Pool:
         self._listener = listener
         self._prepare_model = peer_compute.prepare_model
         self._peer_host = shared_memory.host
-        ledger = FaultLedger(runtime, fault_record_storage, self._reconcile_soon)
+        ledger = FaultLedger(fault_record_storage, self._reconcile_soon)
         launchers = (launcher, peer_compute.prepare_audit_launcher)
         self.manager = manager = WorkerManager(
             context, *launchers, shared_memory, ledger, self._reconcile_soon
@@ -233,9 +233,8 @@ class Pool:
     def get_status(self) -> PoolStatus:
         return build_status(self._services, self.steps)
 
-    def readmit_host(self, name: str | None) -> None:
-        """None stands for all hosts that a damaged hosts.json listed. Raises InputError."""
-        self.hosts.readmit_host(name)
+    def set_fault_records(self, records: FaultRecords) -> None:
+        self.hosts.set_records(records)
         self._reconcile_soon()
 
     def set_run(self, run: RunConfig) -> None:
@@ -248,7 +247,7 @@ class Pool:
         self.manager.launches.set_active(is_active)
         self.manager.audit_launches.set_active(is_active)
 
-    def update_demand(self, mesh: MeshState) -> bool:
+    def update_demand(self, mesh: MeshState, max_workers: int) -> bool:
         """Release or launch workers, and return the result of `WorkerDemand.update_state`."""
         manager, launches = self.manager, self.manager.launches
         has_shards, previous_count = (
@@ -256,6 +255,7 @@ class Pool:
             launches.desired_count,
         )
         has_workers = any(not w.registration.is_aggregator for w in manager.ready)
+        self.context.config = replace(self.context.config, workers=max_workers)
         is_needed = launches.demand.update_state(mesh, has_shards, has_workers)
         if launches.desired_count != previous_count:
             launches.release_workers()

@@ -6,7 +6,7 @@ step and no other, until a later entry replaces it.
 
 A lone member also appends each entry to `log-copy`, which supplies the steps that `log` has lost.
 
-Control entries are in `log-tail` until the next step's record includes them.
+Control entries are appended to `log-tail`, and the next step's record includes them.
 """
 
 import threading
@@ -121,6 +121,11 @@ class RecordLog:
     def get_control_entries(self, step: int) -> tuple[ControlEntry, ...]:
         """Return the logged control entries between the records of `step` and `step + 1`."""
         return self._control_entries.get(step, ())
+
+    def list_control_entries(self, first_step: int, last_step: int) -> list[ControlEntry]:
+        """Return those that follow the records of `first_step` to `last_step`, in log order."""
+        items = sorted(i for i in self._control_entries.copy().items() if i[0] >= first_step)
+        return [entry for step, entries in items if step <= last_step for entry in entries]
 
     def get_last_slot(self, step: int) -> SlotId:
         """Return the last logged slot of `step`. Its digest is 0 if that record is lost."""

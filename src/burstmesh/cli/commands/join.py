@@ -9,7 +9,8 @@ from typing import Annotated
 import typer
 
 from burstmesh.cli.process import configure_logging, exit_on_signal
-from burstmesh.config.locations import check_local_path, check_url, is_url, resolve_path
+from burstmesh.config.corpus_root import resolve_corpus
+from burstmesh.config.locations import check_local_path, check_url
 from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
 
 app = typer.Typer()
@@ -24,7 +25,8 @@ def join_with_token(
     ],
     directory: Annotated[Path, typer.Option("--dir", help="The new peer's directory.")],
     corpus: Annotated[
-        str | None, typer.Option(metavar="DIR|URL", help="This lab's copy of the corpus.")
+        str | None,
+        typer.Option(metavar="DIR|URL|mesh", help="This lab's copy of the corpus; mesh for none."),
     ] = None,
     address: Annotated[
         str | None,
@@ -33,13 +35,13 @@ def join_with_token(
     timeout_s: Annotated[int, typer.Option(min=0, help="How long to seek the inviter.")] = 60,
 ) -> None:
     """Make this lab's key, submit its certificate, and fetch the run. It can be repeated."""
-    from burstmesh.directory.approval_files import load_own_member
+    from burstmesh.directory.decisions import load_own_member
     from burstmesh.directory.members import describe_member
     from burstmesh.peer.joining.client import join_mesh
 
     check_local_path(directory, "--dir")
     if corpus:
-        check_url(corpus := corpus if is_url(corpus) else resolve_path(corpus, Path()))
+        check_url(corpus := resolve_corpus(corpus, Path()))
     configure_logging()
     token = sys.stdin.read() if token == "-" else token
     offer = asyncio.run(join_mesh(token, directory, address, corpus or None, timeout_s))
