@@ -73,10 +73,32 @@ a few late hosts are usual there, and moving their roles loses totals.
 **Wrong guess:** that the allowance for a delay of most hosts' reports hid the outage. Counting idle hosts against it gave 3.9, 4.0 and 3.4 steps instead of
 4.1, 3.5 and 3.9, and was dropped. A profile of the simulated peer had no single hot spot. Reconciliations still come about 1.5 s apart at this size.
 
+## Control bytes
+
+Heartbeats listed the live members, the relays, the incarnations, the backlogs and the awaited senders, and each vote listed the incarnations. Now a link omits such a list while it is
+unchanged (`FieldHistory`). That needs no acknowledgements, since it happens below the protocol, on one ordered stream. A follower hears only of its own backlog, awaited senders are bits, and
+a sparse set of chunks is a list of indices. These were not timed apart.
+
+One simulated step of `tests/support/lab_model.py`, with 128 chunks and names of three letters. Steps lasted 1.2 to 2.9 s, so the sizes of messages are the firmer figures.
+
+| Before / after | 16 members | 32 | 64 |
+|---|---|---|---|
+| A follower's mean heartbeat, bytes | 990 / 600 | 1,240 / 630 | 1,730 / 760 |
+| A follower sends, kB a second | 32 / 21 | 46 / 27 | 90 / 33 |
+| The leader receives, kB a second | 97 / 60 | 292 / 137 | 928 / 323 |
+| A peer sends until step 2, kB | 442 / 293 | 1,433 / 772 | 7,625 / 2,744 |
+| Real processes on two cores, idle, with TCP: kB a second | 60 / 46 | 98 / 75 | |
+
+Each figure is one run. A step of the real processes took 0.61 / 0.58 s at 16 members, but 1.7 / 2.3 s at 32, on a loaded machine; that was not repeated.
+**128 members were not measured:** the simulation had not finished two steps after eight CPU-minutes. The leader's bytes, and those of a start, still grow faster than the members.
+
+Its profile showed that during a fence every heartbeat causes a pass over the members. From 32 members on, those are now collected for 20 ms for each 32. That took their share of the
+samples from 70% to 48%, at different moments of the start.
+
 ## Wrong guesses and rejected options
 
 - **Heartbeats were taken for the whole cause.** The collapse of the handshakes alone stopped the mesh.
 - **Keeping every relay once selected.** The common neighbors change during a start, and one peer ended with 19 registrations. Only a relay in use stays.
 - **Pacing by the event loop's lateness** was not built. A 355M peer's loop is late because of bulk data, which would have slowed failure detection at four labs.
 - **Heartbeats only to the leader, or gossip,** were not built. The plans need each link's own liveness, and the all-reduce its receipts.
-- **Sending only changed fields** was not built. Decoding is 6% of a peer's time, and lost messages would need a second protocol.
+- **Sending only changed fields** was not built at first. Decoding is 6% of a peer's time, and lost messages would need a second protocol.

@@ -135,16 +135,56 @@ of about 3, and one of 341M 18 s instead of 11. The share of that which the prio
 81M with 55% stolen, against 48 MB/s: one thread for merges, one for coding and two for deltas gave 45. Also keeping the GIL in kernels of up to 2.5 MB and in
 the `ioctl` for unacknowledged bytes, and the gradient file open, gave 51.
 
+## Second pass: what each wait for the GIL moves
+
+### Finding the cause
+
+A preloaded library counted every acquisition of the GIL by thread and line, with its wait. With the int8 Muon and 55% stolen there were about 31,000 a step, and 9,000 of them waited.
+
+- **A contended wait took 14 to 17 ms, however many threads waited.** Each wake-up waits 1.7 ms for its core, and a forced hand-off needs several. So the wait is a latency:
+  more threads overlap it, and a serial stage needs more bytes for each wait. Fewer hand-offs in other threads do not shorten it.
+- On separate machines, peers of four cores that had fallen behind were saturated while they computed directions, which start only after the previous commit. Then one
+  core idled for 5 s, while the pass's three threads waited for the GIL. Together that took 16 s, so they never caught up with steps of 15 s.
+- There `malloc` took 1.3% of the machine, under the GIL. Most of the bulk thread's samples in allocations were of 2 MiB for a read-ahead that was then unused.
+
+### Each change
+
+341M with the int8 Muon, on four cores with 55% stolen. The rows are cumulative, and **each figure is one run.** The last two rows had two measured steps instead of three. Muon's own CPU time
+varied from 12.7 to 14.8 s with the machine's load, so differences of 15% are noise. Runs of equal length ended with equal checksums.
+
+| | MB/s during a pass | Step, s | Gradient to record, s | CPU s a GB |
+|---|---|---|---|---|
+| Before | 50, 42 | 23.1, 28.6 | 8.0, 11.9 | 4.7, 4.5 |
+| A Huffman kernel instead of Zstandard, and 16 jobs in a batch | 49 | 24.0 | 10.3 | 4.2 |
+| 8 chunks in an append; reused read-ahead buffers; a low-water mark of 512 KiB | 50 | 24.9 | 10.6 | 4.1 |
+| Several frames in a write; every long read reads ahead; 8 MiB may await the event thread | **74** | 16.7 | 8.3 | 3.5 |
+| Six threads for a pass instead of three | 72, 74 | 15.8, 15.6 | **4.4, 4.0** | 3.5, 3.5 |
+
+**Wrong guess: that the number of hand-offs sets the rate.** The first two changes removed a third of them and over a tenth of the CPU time, and gained no rate. The limit was the bulk thread,
+which moved one frame of a stream for each wait. The three changes of that row were not timed apart, nor with the first two rows undone.
+
+**The alternating series is missing.** Other work filled the cores after its first run, at a load of 130. The new code then received 58 MB/s with 55% stolen, and 94 and 85 without stolen time,
+where the old code had 104 and 107 on free cores. So **115 MB/s is not shown, and neither is the absence of a loss without stolen time.** A step took 25.1 and 26.6 CPU-seconds there, against 29.8 and 29.3.
+
+| CPU s for 341M values, the best of five; before / after | Bits a value | Encoding | Decoding |
+|---|---|---|---|
+| A delta of deviation 2e-5 | 1.86 / 1.81 | 0.91 / 0.45 | 0.31 / 0.27 |
+| Of 4e-4 | 5.64 / 5.65 | 1.08 / 0.73 | 0.70 / 0.52 |
+| A sum of deviation 50 | 7.87 / 7.86 | 0.22 / 0.13 | 0.11 / 0.10 |
+
+The two sides ran minutes apart. The first decoder took twice as long, until its four streams were interleaved and its stores scalar. The coder ran 8,000 cases with changed frames under AddressSanitizer.
+
+| Not built | Reason |
+|---|---|
+| Zstandard's calls for many frames | They are experimental, and would still be a release between two batches |
+| Several chunks in one job of a pass | Six threads overlap the same waits in one line, and the injected faults rely on one call for each chunk |
+| A second process, or a native loop | With 55% stolen, the step is within 15% of its CPU time over the remaining cores |
+| Removing the path without OpenSSL's pointer | A Python with a static OpenSSL, or a newer one, could no longer run a peer. The handshake needs most of that path anyway |
+
 ## What remains
 
-After the changes, the data path's CPU seconds in a step of 341M were: `bulk` 2.8 (kernel 0.9, AES-GCM 0.8, Python 0.5, copies 0.5), the event thread 2.4, `deltas` 1.1,
-`all_reduce` 1.1, `disk` 1.1 and `coding` 0.6. About 43% of the event thread's samples are reconciliations, ticks and heartbeats.
-
-1. **Measure on separate machines first.** The benchmark understates the cost of a wake-up, so it probably understates the gain.
-2. **70 MB/s with 55% stolen needs a GIL that the pool's control does not hold.** The event thread and the stand-in for 200 workers had 77% of the GIL's samples. An estimated 55 hand-offs
-   for each chunk remain, and removing about a third of them gained little. So either the pool's reports and reconciliations get cheaper, or they or the all-reduce move to
-   another process.
-3. Below that: a chunk's append releases the GIL seven times (`write_frame` opens the file twice), and `_write_chunk` and `sync_chunks` each hash it again.
-   Zstandard is no kernel, so jobs cannot share a batch; a Huffman coder of our own would allow that, and save an estimated 0.7 s a step of searching.
-4. A writer sends one frame for each batch, so a pool of one host gets its deltas at 175 kB for each wait for the GIL. It could queue as much as the socket last took.
+1. **Repeat the series on free cores,** and then on separate machines.
+2. The pool's control code was not changed, and the stand-in for 200 workers still holds the GIL for a fifth of the time.
+3. A merge on the peer, a chunk's norm and `AssignmentTerms.add_total` still release the GIL for each chunk.
+4. Each status request solves a plan on the event thread: 6% of its time at one request a second.
 5. A relay still copies on the event thread.
