@@ -109,8 +109,17 @@ def test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab():
     failing, late = mesh.peers[:2]
     failing.lab.is_streaming = False  # An interrupted stream would repeat the failed shards.
     mesh.run_steps(2)
+
+    def list_computing_steps(peer):
+        """One stalled job can leave a lab only a probe, whose failure is not reported."""
+        return [
+            work.step.number
+            for work in peer.node.contribution.open_steps
+            if work.is_computing and not any(map(work.is_probe, work.list_planned()))
+        ]
+
     assert mesh.world.run_until(
-        lambda: failing.node.contribution.is_computing and late.node.contribution.is_computing, 5
+        lambda: list_computing_steps(failing) == list_computing_steps(late) != [], 5
     )
     failing.lab.is_miscomputing, late.lab.worker_count = True, 0
     assert mesh.world.run_until(lambda: failing.node.faults.divergence.failures, 5)
