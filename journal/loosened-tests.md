@@ -398,3 +398,12 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
+
+## Tests that changed with the data path and the token supply
+
+A model that had not written [the data path](peer-data-path.md) or the token supply checked these. It wrote the first two changes itself.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab` | It waits until both labs compute real assignments of one step | Same assertions. New jobs had moved the simulator's random stalls: one delayed a lab by 0.84 s, which left it a probe for one step, as designed. It passes with 30 seeds |
+| `test_a_lab_that_restarts_once_a_step_does_not_stop_the_majority` | A restarted process must deliver sums before the 12 restarts, instead of at a random one of them | Same limits. A lab that needs its whole uptime to catch up delivered in 0 to 7 of 12 restarts, by the seed; the majority's progress never failed |

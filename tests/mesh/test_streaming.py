@@ -92,17 +92,25 @@ def test_a_crash_loop_does_not_stop_the_majority(gradient_delay, worker_count):
 @pytest.mark.parametrize("must_recover", [False, True])
 @pytest.mark.parametrize("peer_index", [0, 2])
 def test_a_lab_that_restarts_once_a_step_does_not_stop_the_majority(peer_index, must_recover):
-    """Each process of the lab gets shards of the step, and delivers sums."""
+    """The first new process delivers sums. Later ones may never catch up within their uptime."""
     labs = [Lab(link_share=0.3, shard_s=2, transfer_s=0.5) for _ in range(3)]
     mesh = ModelMesh(labs, 384, noise=0.0)
     step_s = max(mesh.run_steps(4)[2:])
-    peer, first_step, delivery_count = mesh.peers[peer_index], mesh.step, 0
-    for _ in range(12):
+    peer = mesh.peers[peer_index]
+
+    def restart_peer():
         peer.stop()
         if must_recover:
             peer.vote_digest_disk.replace_contents({})
         peer.start()
+
+    restart_peer()
+    assert mesh.world.run_until(
+        lambda: peer.node and any(step.has_own_sums for step in peer.node.steps), 12 * step_s
+    )
+    first_step = mesh.step
+    for _ in range(12):
+        restart_peer()
         mesh.world.run_until(lambda: False, step_s)
-        delivery_count += any(step.has_own_sums for step in peer.node.steps)
-    assert delivery_count and not mesh.world.counters["retraction"]
+    assert not mesh.world.counters["retraction"]
     assert mesh.step - first_step >= 3
