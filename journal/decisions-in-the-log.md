@@ -32,6 +32,7 @@ which therefore need no code of their own.
 | Two corrupt copies of the requests can count as an empty file | The same: a generation that was never logged would become 0, which admits every credential | A fallback generation, which applies only if the log has none |
 | A record's entries need no other copy | Three tests that compute a lost record again: its hash now covers approvals, which nothing could rebuild | `log-tail` keeps the entries of earlier steps |
 | A lab needs no copy of other labs' approvals | A peer without `data/` refused to start, since only they had shown that its deleted files were dropped | Its own file has the last committed list that adds files |
+| A fork needs only its own lab's exclusions | The reproduction of a lab that enters a fork by `init`: its excluded host was admitted again | Every forked lab submits the others' too |
 | A decided upgrade cannot be withdrawn | A lone member whose program hung could then stage no other version | A command that has seen the decision goes back from it |
 
 `tests/mesh/test_decision_model.py` applies every order of up to six requests and steps, through the real log, with the simulator's independent tally. Paxos's model check needed no change, since a command is opaque to it.
@@ -40,4 +41,15 @@ which therefore need no code of their own.
 
 - Without a majority nothing is logged, and `join` is refused except at a founding. An upgrade needs 11 of 16, or 3 of 3.
 - A restore without a reboot no longer keeps a lone member's later decisions, or a founding inviter's. `/dev/shm` covered only that half of the restores; both halves are now one stated limit.
-- A fork no longer stores other labs' exclusions for a lab that enters it by `init`.
+
+## Reproductions
+
+23 of 29 reproductions that concern decisions pass. Nobody else has checked the replacements for the rest.
+
+| Script | Why it fails | Instead |
+|---|---|---|
+| `restore_revives_withdrawn_founder_key` | It waits for suspended tokens | Nothing: a founding inviter's restore is now a stated limit |
+| `concurrent_joins_delete_founder_key` | It reads `invitations.toml` | `tests/peer/test_joining.py` |
+| `lagging_lab_of_fork_readmits_excluded_host` | Its pilots use a credential that `init` revokes | `tests/peer/test_lagging_fork_lab.py` |
+| `trial_start_blocks_return_to_earlier_release` | Format 6 has no way back | A backup |
+| `only_host_is_excluded_at_first_fault`, `replaced_workers_host_escapes_exclusion` | They wait for a hold, which quarantines have replaced | `tests/pool/test_quarantine.py` |

@@ -10,6 +10,8 @@ from burstmesh.directory.decisions import read_decisions
 from burstmesh.directory.fork import fork_run
 from burstmesh.errors import InputError
 from burstmesh.local.mesh import LocalPeer
+from burstmesh.mesh.decisions.commands import InheritExclusion, ReadmitHost
+from burstmesh.mesh.decisions.state import DecisionState, record_decision
 from tests.peer.test_fork_members import check_training, fork_peer
 from tests.support.decisions import (
     EXCLUSION,
@@ -18,6 +20,7 @@ from tests.support.decisions import (
     load_fault_records,
     load_revocations,
     save_fault_records,
+    wait_for_logs,
 )
 from tests.support.member_histories import extract_histories
 from tests.support.meshes import run_peers, wait_until
@@ -69,6 +72,26 @@ def test_init_approves_no_list_from_the_fork_of_a_lagging_lab(histories, members
     fork_run(parent, 8, target, fetches=True, members_path=holder.directory / "founders.toml")
     directory = initialize_founder(histories, LocalPeer(target, [], []), members[0])
     assert load_amendment_approval(directory) is None
+
+
+def test_lab_that_enters_by_init_gets_its_exclusions_from_the_others(histories, members, tmp_path):
+    peers = histories["grown"]
+    save_fault_records(peers[0].directory)
+    with run_peers(peers, until_step=8):
+        wait_for_logs(*(peer.directory for peer in peers))
+    holder = fork_peer(peers[1], tmp_path / "new/b", members)
+    founder = LocalPeer(initialize_founder(histories, holder, members[0]), [], [])
+    with run_peers([holder, founder], until_step=8):
+        wait_for_logs(holder.directory, founder.directory)
+    assert load_fault_records(founder.directory).exclusions == (EXCLUSION,)
+    assert not load_fault_records(holder.directory).exclusions
+
+
+def test_inherited_exclusion_does_not_undo_a_readmission():
+    readmission = ReadmitHost(host_name=EXCLUSION.host.name)
+    state = record_decision(DecisionState(members=()), "a", 1, readmission)
+    state = record_decision(state, "b", 1, InheritExclusion(lab_name="a", record=EXCLUSION))
+    assert not state.get_lab("a").exclusions
 
 
 def test_init_with_a_members_key_revokes_its_earlier_credentials(histories, members, tmp_path):

@@ -73,7 +73,12 @@ from burstmesh.errors import InputError
 from burstmesh.mesh.consensus.lost_records import find_uncertain_step, list_member_changes
 from burstmesh.mesh.consensus.membership import Members, keep_local_addresses, list_absent_members
 from burstmesh.mesh.consensus.paxos import get_majority
-from burstmesh.mesh.decisions.commands import ApproveAmendments, Decision, RevokeAll
+from burstmesh.mesh.decisions.commands import (
+    ApproveAmendments,
+    Decision,
+    InheritExclusion,
+    RevokeAll,
+)
 from burstmesh.mesh.decisions.requests import LabDecisions, RequestFile
 from burstmesh.mesh.decisions.state import DecisionState
 from burstmesh.model.huggingface.provenance import PROVENANCE_FILE_NAME
@@ -499,11 +504,17 @@ def _write_peer_files(
     save_creation_id(directory)
     # The parent's revocations never reach the fork, so none of its credentials is valid there.
     decisions: list[Decision] = [RevokeAll.draw_generation()]
+    parent = read_decisions(source, revokes_all=True)
+    decisions += [
+        InheritExclusion(lab_name=name, record=record)
+        for name, lab in parent.preview.labs.items()
+        if name != parent.member.name
+        for record in lab.exclusions
+    ]
     if not is_uncertain:
         decisions.append(ApproveAmendments.from_list((members.fork_point.step, 0), approved, True))
-    records = read_decisions(source, revokes_all=True).fault_records
     empty = LabDecisions(own_member, DecisionState(members=()), RequestFile())
-    file = empty.set_fault_records(records, itertools.count(draw_request_id()))
+    file = empty.set_fault_records(parent.fault_records, itertools.count(draw_request_id()))
     create_request_file(directory, decisions, file)
 
 

@@ -168,6 +168,17 @@ class ReadmitHost(_Decision, frozen=True, kw_only=True):
         return f"host {self.host_name}"
 
 
+class InheritExclusion(_Decision, frozen=True, kw_only=True):
+    """Another lab's exclusion in a fork's parent. That lab may enter the fork without its log."""
+
+    lab_name: str
+    record: FaultRecord
+
+    @property
+    def subject(self) -> str:
+        return f"lab {self.lab_name} {msgspec.json.encode(self.record, order='sorted').decode()}"
+
+
 class Upgrade(msgspec.Struct, frozen=True, kw_only=True):
     """An operator's consent that a peer with `old_version` executes `program` after `step`."""
 
@@ -196,6 +207,7 @@ Decision: TypeAlias = (
     | RevokeAll
     | ExcludeHost
     | ReadmitHost
+    | InheritExclusion
     | StageUpgrade
 )
 Command: TypeAlias = Fence | Decision

@@ -26,6 +26,7 @@ from burstmesh.mesh.decisions.commands import (
     Decision,
     ExcludeHost,
     Fence,
+    InheritExclusion,
     Invitation,
     Invite,
     Position,
@@ -55,6 +56,8 @@ class LabState(msgspec.Struct, frozen=True):
     replaced_generations: frozenset[int] = frozenset()
     revocations: dict[str, Revocation] = {}
     exclusions: tuple[FaultRecord, ...] = ()
+    readmitted_names: frozenset[str] = frozenset()
+    """These hosts inherit no exclusion, which a lab that starts late may still submit."""
     invitations: dict[str, Invitation] = {}
 
 
@@ -217,7 +220,12 @@ def _record_effect(state: DecisionState, name: str, decision: Decision) -> Decis
             lab = replace(lab, exclusions=tuple(dict.fromkeys(lab.exclusions + decision.records)))
         case ReadmitHost():
             others = (record for record in lab.exclusions if record.host.name != decision.host_name)
-            lab = replace(lab, exclusions=tuple(others))
+            names = lab.readmitted_names | {decision.host_name}
+            lab = replace(lab, exclusions=tuple(others), readmitted_names=names)
+        case InheritExclusion(lab_name=name, record=record):
+            lab = state.get_lab(name)
+            if record.host.name not in lab.readmitted_names and record not in lab.exclusions:
+                lab = replace(lab, exclusions=(*lab.exclusions, record))
     return replace(state, labs=state.labs | {name: lab})
 
 
