@@ -49,7 +49,7 @@ which therefore need no code of their own.
 | Script | Why it fails | Instead |
 |---|---|---|
 | `restore_revives_withdrawn_founder_key` | It waits for suspended tokens | Nothing: a founding inviter's restore is now a stated limit |
-| `concurrent_joins_delete_founder_key` | It reads `invitations.toml` | `tests/peer/test_joining.py` |
+| `concurrent_joins_delete_founder_key` | It reads `invitations.toml` | `tests/peer/test_guest_sessions.py` |
 | `lagging_lab_of_fork_readmits_excluded_host` | Its pilots use a credential that `init` revokes | `tests/peer/test_lagging_fork_lab.py` |
 | `trial_start_blocks_return_to_earlier_release` | Format 6 has no way back | A backup |
 | `only_host_is_excluded_at_first_fault`, `replaced_workers_host_escapes_exclusion` | They wait for a hold, which quarantines have replaced | `tests/pool/test_quarantine.py` |

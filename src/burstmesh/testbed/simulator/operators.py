@@ -221,7 +221,10 @@ class Operators:
     def approve_list(self, peers: Sequence[SimulatedPeer], amendments: Amendments) -> None:
         if amendments not in self._approved_lists:
             self._approved_lists.append(amendments)
-        approval = ApproveAmendments.from_list(self._checker.decisions.state.position, amendments)
+        # The checker reads entries at heartbeats, which a lone member does not send.
+        positions = [peer.node.decisions.state.position for peer in peers if peer.node]
+        base = max([self._checker.decisions.state.position, *positions])
+        approval = ApproveAmendments.from_list(base, amendments)
         for peer in peers:
             peer.submit_decision(approval)
 
