@@ -13,13 +13,14 @@ import msgspec
 import pytest
 
 from burstmesh.config.run import Amendment
-from burstmesh.directory.decisions import REQUEST_FILE_NAMES, read_decisions
+from burstmesh.directory.decisions import REQUEST_FILE_NAMES, create_request_file, read_decisions
 from burstmesh.directory.sockets import hold_socket
 from burstmesh.directory.startup import lock_directory
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import (
     ApproveAmendments,
     ApproveMembers,
+    Invite,
     Revocation,
     Revoke,
     RevokeAll,
@@ -200,6 +201,15 @@ def test_request_file_with_any_flipped_bit_is_replaced_by_its_copy(tmp_path):
     for bit_index in range(0, 8 * len(content), 3):
         path.write_bytes((int.from_bytes(content) ^ (1 << bit_index)).to_bytes(len(content)))
         assert read_decisions(peer.directory).file == expected
+
+
+def test_peer_reports_a_saved_decision_that_the_log_refuses(tmp_path):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    withdrawal = Invite(name=second.name, invitation=None)
+    create_request_file(first.directory, [withdrawal], read_decisions(first.directory).file)
+    with run_peers(peers, until_step=1):
+        wait_until(lambda: "the log has refused this lab's decision" in first.read_output())
+    assert first.read_output().count("too late to withdraw") == 1
 
 
 def test_decision_without_a_majority_says_so_and_is_logged_later(tmp_path):

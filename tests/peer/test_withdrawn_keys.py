@@ -2,6 +2,7 @@
 
 import pytest
 
+from burstmesh.config.members import format_members, load_members
 from burstmesh.directory.members import read_membership
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import Invitation
@@ -63,6 +64,14 @@ def test_withdrawal_names_a_member_whose_use_of_the_token_a_backup_lacks(inviter
     (inviter / "requests.json").write_bytes(unused)
     with pytest.raises(InputError, match="too late"):
         call_command("invite", inviter, "b", "--withdraw")
+
+
+@pytest.mark.parametrize("options", [[], ["--withdraw"]])
+def test_withdrawal_is_too_late_for_a_member_that_the_log_lacks(member, options):
+    members = (*load_members(member / "members.toml"), add_guest(member, "d")[1])
+    (member / "members.toml").write_text(format_members(members, 1000))
+    with pytest.raises(InputError, match="member"):
+        call_command("invite", member, "d", *options)
 
 
 @pytest.mark.parametrize("options", [[], ["--withdraw"]])

@@ -48,7 +48,9 @@ def test_early_labs_neither_await_nor_admit_a_key_that_a_late_lab_knows_as_dropp
     require_steps(simulation, remaining)
     for peer in remaining:
         assert list_pinned_names(peer) == [other.name for other in remaining]
-    assert not any(peer.node.is_ready or peer.node.neighbors.reachable for peer in absent)
+    for peer in absent:  # Two dropped keys can link to each other.
+        assert not peer.node.is_ready
+        assert not any(other.name in peer.node.neighbors.reachable for other in remaining)
 
 
 def test_absent_member_joins_with_a_new_key():

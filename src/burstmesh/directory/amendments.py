@@ -40,6 +40,7 @@ from burstmesh.data.corpus import Corpus
 from burstmesh.directory.decisions import open_log, read_decisions, replay_log
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import ApproveAmendments
+from burstmesh.net.identity import CERTIFICATE_FILE_NAME
 from burstmesh.storage.log import RecordLog
 from burstmesh.storage.reader import find_data, find_lost_log_end, open_log_view
 from burstmesh.storage.votes import read_stored_vote_state
@@ -272,6 +273,8 @@ def load_amended_run(source: Path, resumed_run: RunConfig | None = None) -> RunC
         return run
     check_latest_amendments(source)
     step, amendments = read_reported_amendments(source)
+    if not (step or (source / CERTIFICATE_FILE_NAME).exists()):
+        return run  # A lab without a key has made no decision.
     approved = find_approved_list(source) if step in (0, _find_fork_step(source)) else None
     if approved is not None:
         amendments = approved

@@ -278,6 +278,10 @@ class Peer:
         if decisions.is_current:
             self._workers.admit_earlier_credentials()
         self._guests.set_invitations(own.lab.invitations.values(), own.state.members)
+        for request_id, decision in own.file.requests:
+            if reason := own.state.results.get((own.member.name, request_id)):
+                problem = f"the log has refused this lab's decision on {decision.subject}: {reason}"
+                self._warn_once(f"decision {decision.subject}", InputError(problem))
         approval = own.find_approval("amendments")
         is_outstanding = approval and own.preview.is_outstanding(approval)
         previous, self._pending_digest = self._pending_digest, None

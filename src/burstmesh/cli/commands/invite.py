@@ -66,6 +66,7 @@ def invite_lab(
 def _replace_token(directory: Path, name: str, invitation: "Invitation | None") -> None:
     """Also end this lab's approval of `name`. Raise InputError if that is too late."""
     from burstmesh.cli.decisions import log_decision, withdraw_approval
+    from burstmesh.config.members import MEMBERS_FILE_NAME, load_members, load_membership_step
     from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.invitations import accepts_founders
     from burstmesh.mesh.decisions.commands import ApproveMembers, Invite
@@ -73,7 +74,10 @@ def _replace_token(directory: Path, name: str, invitation: "Invitation | None") 
 
     own = read_decisions(directory)
     approval = own.find_approval("members")
-    is_member = any(member.name == name for member in own.state.members)
+    members, members_path = own.state.members, directory / MEMBERS_FILE_NAME
+    if members and load_membership_step(members_path) > own.state.membership_step:
+        members = load_members(members_path)  # The log has lost that change.
+    is_member = any(member.name == name for member in members)
     names = [m.name for m in approval.members] if isinstance(approval, ApproveMembers) else []
     if is_member or not (name in names and approval and own.preview.is_outstanding(approval)):
         approval = None
@@ -87,7 +91,7 @@ def _replace_token(directory: Path, name: str, invitation: "Invitation | None") 
     if approval:  # The log may get the two requests in either order.
         with redirect_stdout(sys.stderr):
             withdraw_approval(directory, approval)
-    if is_member and not invitation:
+    if is_member and not (invitation and invitation.is_for_founder):
         raise InputError(
             f"too late to withdraw: this lab's token is invalid now, but {name!r} is a member; "
             f"a majority can approve `burstmesh members remove PEER_DIR {name}`"
