@@ -11,7 +11,13 @@ import pytest
 from burstmesh.errors import InputError, UnavailableError
 from burstmesh.mesh.messages import TokenReply, TokenRequest
 from burstmesh.mesh.tokens import rows, supply
-from burstmesh.mesh.tokens.fetch import CONFIRMATION_TIMEOUT_S, NO_SERVER_ERROR, TokenFetch
+from burstmesh.mesh.tokens.fetch import (
+    CONFIRMATION_TIMEOUT_S,
+    NO_SERVER_ERROR,
+    REPLY_TIMEOUT_S,
+    RETRY_DELAY_S,
+    TokenFetch,
+)
 from burstmesh.mesh.tokens.supply import CACHED_STEP_COUNT, TokenSupply
 from burstmesh.pool.pool import Pool
 from burstmesh.testbed.simulator import scenario as scenarios
@@ -264,3 +270,27 @@ def test_shards_that_move_between_labs_are_read_from_a_remote_corpus_once(monkey
     run_steps(simulation, 4)
     read_counts = sum((peer.corpus.read_counts for peer in peers), Counter())
     assert moved_shards and [read_counts[step, shard] for shard in range(9)] == [1] * 9
+
+
+def test_commands_for_distant_steps_do_not_displace_the_next_steps(monkeypatch):
+    """A read that outlasts its request counts only if its step stays in the cache."""
+    simulation, peers = start_mesh(monkeypatch, 1, [0, 1, 1])
+    tokens = peers[1].node.driver.tokens
+    for step in range(50, 50 + CACHED_STEP_COUNT):
+        tokens.command_needs = [need := (step, (0, 1))]
+        assert simulation.world.run_until(
+            lambda need=need: tokens.get_tokens(*need) is not None, 30
+        )
+    tokens.command_needs = []
+    holder = peers[0].node.driver.tokens
+    submit, delay_s = holder._runtime.submit, REPLY_TIMEOUT_S + 2 * RETRY_DELAY_S
+
+    def submit_slowly(queue, *arguments):
+        if queue == "corpus":
+            holder._runtime.call_later(delay_s, lambda: submit(queue, *arguments))
+        else:
+            submit(queue, *arguments)
+
+    monkeypatch.setattr(holder._runtime, "submit", submit_slowly)
+    step = len(simulation.checker.records) + 4
+    assert simulation.world.run_until(lambda: len(simulation.checker.records) >= step, 12 * delay_s)

@@ -32,7 +32,10 @@ from burstmesh.training.shards import ShardSet
 
 MAX_FETCH_TOKENS = 1 << 18
 CACHED_STEP_COUNT = 3
-"""The uncommitted steps whose rows stay without a need, since a revised plan moves shards."""
+"""The uncommitted steps whose rows stay without a need, since a revised plan moves shards.
+
+They are the latest to be added, and not the highest: a command can ask for any step.
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -191,7 +194,7 @@ class TokenSupply:
         self._failed_reads = {n: f for n, f in self._failed_reads.items() if n in needs}
         fetches = (f for n in needs for f in self._list_fetches(n[0], self._find_missing(n)))
         self._fetches = {fetch.key: fetch for fetch in fetches}
-        steps = sorted(step for step in self._steps if step >= self._replica.step)
+        steps = [step for step in self._steps if step >= self._replica.step]
         steps = steps[-CACHED_STEP_COUNT:] + [step for step, _ in needs]
         steps += [request.key.step for _, request in self._requests]
         self._steps = {step: rows for step, rows in self._steps.items() if step in steps}
