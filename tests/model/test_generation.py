@@ -96,6 +96,12 @@ def test_seed_repeats_a_text_that_ends_at_the_context_length(trained, caplog):
     assert "stopping at model.context_length = 24" in caplog.text
 
 
+def test_character_outside_the_output_encoding_is_replaced(trained):
+    environment = {"PYTHONIOENCODING": "ascii"}
+    result = run_cli("generate", trained, "--prompt", "Item \u65e5", environment=environment)
+    assert result.stdout.startswith("Item ?")
+
+
 def test_bad_input_names_its_cause(trained, tmp_path):
     for step, prompt, tokenizer, message in [
         (7, "a", None, "does not keep step 7"),

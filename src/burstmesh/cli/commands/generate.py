@@ -1,6 +1,7 @@
 """The `generate` command."""
 
 import math
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -39,5 +40,6 @@ def print_generated_text(
     sampling = Sampling(max_tokens=max_tokens, temperature=temperature, top_k=top_k, seed=seed)
     source = tokenizer and resolve_source(tokenizer, Path.cwd())
     for text in generate_text(directory, step, prompt, sampling, source):
-        print(text, end="", flush=True)
+        printable = text.encode(sys.stdout.encoding, "replace").decode(sys.stdout.encoding)
+        print(printable, end="", flush=True)
     print()
