@@ -407,3 +407,12 @@ A model that had not written [the data path](peer-data-path.md) or the token sup
 |---|---|---|
 | `test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab` | It waits until both labs compute real assignments of one step | Same assertions. New jobs had moved the simulator's random stalls: one delayed a lab by 0.84 s, which left it a probe for one step, as designed. It passes with 30 seeds |
 | `test_a_lab_that_restarts_once_a_step_does_not_stop_the_majority` | A restarted process must deliver sums before the 12 restarts, instead of at a random one of them | Same limits. A lab that needs its whole uptime to catch up delivered in 0 to 7 of 12 restarts, by the seed; the majority's progress never failed |
+| test_coded_chunks.py, the flipped bit | None, but the last byte of a coding had become padding | It no longer injected a fault. It now flips a plane and a code, and asserts that the decoded sum changes |
+| test_sum_coding.py, rejections | `check_packed` rejects what `decode_sum` did | As strict for truncations and sizes. A flipped bit may now give a malformed sum, which test_coded_chunks.py follows through the all-reduce |
+| `test_owner_detects_its_miscomputation` | Only the first merge of a batch is wrong | As strict: one wrong merge, as before batches |
+| `test_the_pool_gets_a_version_during_its_evaluation` | The verification is held explicitly, and one chunk changes instead of all | Stricter, and independent of timing |
+| `test_bit_that_flips_at_a_gather_during_the_previous_update` | 30 steps, and it asserts the flip | Stricter |
+| `test_sums_from_wrongly_converted_weights_do_not_commit` | The status may also name the faulty peer during an election | As strict on commits. The third text still names that peer |
+| `test_equal_labs_get_equal_work_unless_fewer_sums_shorten_the_step` | Five of 24 cases expect resting pools | By design. Those must gain 10% in the model and keep equal shares of shards; their chunk shares are no longer checked |
+| The ports to the token supply in test_divergence.py, test_streaming.py, test_unhashed_inputs.py and test_planted_bugs.py | The same faults at the new attributes | As strict. The first also hides the other copies, which would now end the outage |
+| test_remote_files.py, three cache tests | Deleted with their caches | The promises keep tests: reads of moved shards and changed rows in test_shared_tokens.py, and a changed row before its use in test_unhashed_inputs.py. A row's hash covers its loss weight |

@@ -188,3 +188,10 @@ The two sides ran minutes apart. The first decoder took twice as long, until its
 3. A merge on the peer, a chunk's norm and `AssignmentTerms.add_total` still release the GIL for each chunk.
 4. Each status request solves a plan on the event thread: 6% of its time at one request a second.
 5. A relay still copies on the event thread.
+
+## An independent check
+
+- **The coders under ASan and UBSan**, built for scalar, AVX2 and AVX-512: 62,000 round trips of bytes, deltas and sums, in buffers of exactly the required
+  sizes, each repeated on five optimized x86 builds; and 990,000 truncated, extended or corrupt inputs. None failed. ARM and AMX were not run.
+- A Huffman block's 8 bytes of padding are not checked, and change no value. A corrupt coding can decode, so the sum's checksum or the chunk's hash rejects it.
+- **Batched updates** from 32 members on occur only in starts, elections and fences: a simulated mesh has none in its steps.

@@ -466,3 +466,33 @@ async def test_cancelled_payloads_never_arrive_and_all_others_do():
         (i,) for i in range(300)
     ]
     assert cancelled and all(index % 3 == 0 for (index,) in cancelled)
+
+
+@pytest.mark.parametrize("bulk_stream_count", [0, 2])
+@run_on_loop
+async def test_omitted_fields_and_shared_read_buffers_change_no_message(bulk_stream_count):
+    """Successive links of one pair carry messages between reordered and cancelled payloads."""
+    protocol = dataclasses.replace(PROTOCOL, repeated_fields=((Note, "tokens"),))
+    a, b = (Node(CREDENTIALS[name], protocol=protocol) for name in "ab")
+    generator = random.Random(bulk_stream_count)
+    data, fields = generator.randbytes(1 << 21), [b"", b"a" * 99, b"b" * 99, b"b" * 99]
+    for _ in range(3):
+        links, expected = [await a.connect(b, bulk_stream_count), b.opened[-1]], [{}, {}]
+        for index, side in itertools.product(range(150), range(2)):
+            start, size = generator.randrange(1 << 20), int(2 ** generator.uniform(0, 20))
+            payload, tokens = (data[start : start + size], b"") if index % 2 else (b"", None)
+            tokens = generator.choice(fields) if tokens is None else tokens
+            priority = (generator.randrange(9), index) if payload else ()
+            links[side].send(Note(index, tokens=tokens), payload, None, priority)
+            expected[side][index] = tokens, payload
+            if index % 25 == 24:
+                for _, cancelled_index in links[side].cancel_payloads(lambda p: p[0] == 8):
+                    del expected[side][cancelled_index]
+                await asyncio.sleep(0)
+        for node, sent in zip((b, a), expected, strict=True):
+            await wait_until(lambda node=node, sent=sent: len(node.messages) == len(sent))
+            assert {note.index: (note.tokens, payload) for note, payload in node.messages} == sent
+            node.messages.clear()
+        links[0].close()
+        await wait_until(lambda links=links: all(link.close_reason for link in links))
+        b.opened.clear()

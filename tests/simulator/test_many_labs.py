@@ -9,6 +9,7 @@ from burstmesh.mesh.consensus.paxos import Accepted
 from burstmesh.mesh.heartbeat_sender import FOLLOWERS_PER_TICK
 from burstmesh.mesh.messages import Heartbeat
 from burstmesh.mesh.neighbors import MIN_TIMEOUT_S
+from burstmesh.mesh.node import BATCH_DELAY_S
 from burstmesh.mesh.planning.link_probe import PaddingSender
 from burstmesh.mesh.ticker import MIN_TICK_INTERVAL_S
 from tests.support.control_traffic import ControlTraffic
@@ -116,3 +117,25 @@ def test_peers_that_cannot_afford_the_heartbeat_rate_commit_through_a_killed_lea
     assert all(len(peer.node.get_peers()) == 8 for peer in mesh.peers)
     find_leader(mesh).stop()
     assert max(mesh.run_steps(3)) < 60
+
+
+def test_batched_updates_occur_in_elections_and_delay_no_other_step(monkeypatch):
+    monkeypatch.setattr("burstmesh.mesh.node.BATCHED_MEMBER_COUNT", 2)
+    mesh = create_mesh(8)
+    mesh.run_steps(2)
+    delays_s = []
+    for peer in mesh.peers:
+        batched_update = peer.node._batched_update
+
+        def record_delay(delay_s, schedule=batched_update.schedule):
+            delays_s.append(delay_s)
+            schedule(delay_s)
+
+        batched_update.schedule = record_delay
+    mesh.run_steps(3)
+    assert not delays_s
+    leader = find_leader(mesh)
+    leader.stop()
+    mesh.run_steps(2)
+    assert set(delays_s) == {4 * BATCH_DELAY_S}
+    assert mesh.plans[mesh.step].version[0].leader != leader.name
