@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+from burstmesh.cli import decisions
+from burstmesh.cli.commands.upgrade import _withdraw_upgrade
 from burstmesh.directory.upgrades import load_upgrades, record_upgrade, revert_upgrades
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import Upgrade
@@ -88,6 +90,20 @@ def test_hung_program_delays_neither_training_nor_later_decisions(tmp_path):
             wait_for_version([peer], "99.0")
     finally:
         blocking_path.unlink(missing_ok=True)
+
+
+def test_withdrawal_that_is_not_logged_says_that_the_mesh_can_still_upgrade(tmp_path, monkeypatch):
+    first, second = peers = create_mesh(tmp_path, [1, 0]).peers
+    for peer in peers:
+        stage_upgrade(peer, 100)
+    with run_peers(peers, until_step=1):
+        wait_for_logs(first.directory, second.directory)
+    monkeypatch.setattr(decisions, "WITHDRAWAL_TIMEOUT_S", 1.0)
+    with run_peers([], until_step=1, other_peers=[first]):
+        wait_until(first.get_status)
+        with pytest.raises(InputError, match=r"reaches 1 of 2 members.*can still commit"):
+            _withdraw_upgrade(first.directory)
+    assert "others can commit" in run_cli("upgrade", second.directory, "--withdraw").stdout
 
 
 def test_restored_backup_does_not_start_a_withdrawn_version(tmp_path):

@@ -33,6 +33,11 @@ def log_request(peer_directory: Path, request: AnyRequest) -> bool:
 def withdraw_approval(peer_directory: Path, approval: Approval) -> None:
     """Raise InputError if the change has committed, or if a running peer cannot log this."""
     withdrawal = Withdraw(subject=approval.subject, base=approval.base, digest=approval.digest)
+    log_withdrawal(peer_directory, withdrawal, f"the approval of change {approval.digest}")
+
+
+def log_withdrawal(peer_directory: Path, withdrawal: Decision, description: str) -> None:
+    """The others count what it withdraws until it is logged, so wait for a running peer."""
     request = SubmitDecision(
         request_id=draw_request_id(),
         decision=withdrawal,
@@ -42,4 +47,4 @@ def withdraw_approval(peer_directory: Path, approval: Approval) -> None:
     outcome = "Other labs' approvals still count."
     if not log_request(peer_directory, request):
         outcome = "The peer is not running, so the others can commit that change until it does."
-    print(f"Withdrew the approval of change {approval.digest}. {outcome}")
+    print(f"Withdrew {description}. {outcome}")

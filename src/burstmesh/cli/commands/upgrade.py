@@ -63,7 +63,7 @@ def _warn_of_decided_upgrade(peer_directory: Path, next_version: str) -> bool:
 
 
 def _withdraw_upgrade(peer_directory: Path) -> None:
-    from burstmesh.cli.decisions import log_decision
+    from burstmesh.cli.decisions import log_decision, log_withdrawal
     from burstmesh.config.members import get_approver_id
     from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.upgrades import load_upgrades, revert_upgrades
@@ -77,8 +77,11 @@ def _withdraw_upgrade(peer_directory: Path) -> None:
             f"{peer_directory} has no upgrade to withdraw; "
             "to go back, run this command with the earlier version"
         )
-    is_reversion = is_applied or _warn_of_decided_upgrade(peer_directory, version)
-    log_decision(peer_directory, StageUpgrade(upgrade=None, is_reversion=is_reversion))
+    if not (is_applied or _warn_of_decided_upgrade(peer_directory, version)):
+        log_withdrawal(peer_directory, StageUpgrade(upgrade=None), "the upgrade")
+        return
+    # Labs that go back one at a time may have no majority until they have restarted.
+    log_decision(peer_directory, StageUpgrade(upgrade=None, is_reversion=True))
     print("Withdrew the upgrade.")
     if is_applied:
         revert_upgrades(peer_directory, version)
