@@ -44,6 +44,11 @@ def read_files(directory):
     return {path.name: path.read_bytes() for path in directory.iterdir() if path.is_file()}
 
 
+def check_refused_revocations(content):
+    """The `credential` command of every earlier release exits for an unknown key in that file."""
+    assert json.loads(content).keys() - {"version", "generation", "expiries"}
+
+
 @pytest.mark.parametrize("error", [Killed(), OSError(errno.ENOSPC, "full")], ids=["kill", "full"])
 def test_every_interruption_leaves_the_same_decisions(directory, tmp_path, monkeypatch, error):
     original, expected = copy_directory(directory, tmp_path / "original"), read_decisions(directory)
@@ -71,7 +76,8 @@ def test_every_interruption_leaves_the_same_decisions(directory, tmp_path, monke
         assert read_decisions(directory).file.requests == expected.file.requests
         migrate_directory(directory)
         assert read_decisions(directory).file.requests == expected.file.requests
-        assert not set(OLD_NAMES) & set(read_files(directory))
+        assert set(OLD_NAMES) & set(files := read_files(directory)) == {"revocations.json"}
+        check_refused_revocations(files["revocations.json"])
     assert failing_index > 10
 
 
@@ -124,6 +130,16 @@ def test_commands_before_the_first_start_keep_the_old_files_and_their_own_effect
     migrate_directory(directory)
     lab = read_decisions(directory).lab
     assert lab.generation not in (0, generation) and not lab.exclusions
+
+
+def test_earlier_release_cannot_report_a_revocation_that_no_start_would_read(tmp_path, caplog):
+    (peer,) = create_mesh(tmp_path, [0]).peers
+    migrate_directory(directory := peer.directory)
+    check_refused_revocations((directory / "revocations.json").read_bytes())
+    for path in directory.glob("requests*.json"):
+        path.unlink()
+    migrate_directory(directory)
+    assert "lapse" not in caplog.text
 
 
 def test_backup_of_the_earlier_release_undoes_no_later_decision(tmp_path):

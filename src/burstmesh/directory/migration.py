@@ -29,7 +29,7 @@ from burstmesh.config.members import (
 from burstmesh.config.run import Amendments
 from burstmesh.config.toml import load_optional_toml
 from burstmesh.directory.volatile_files import find_digest_directory
-from burstmesh.durable_files import remove_file
+from burstmesh.durable_files import remove_file, replace_shared_file
 from burstmesh.errors import InputError
 from burstmesh.mesh.decisions.commands import (
     ApproveAmendments,
@@ -51,9 +51,13 @@ from burstmesh.training.record import hash_bytes
 ANCESTORS_FILE_NAME = "ancestors.toml"
 _LEDGER_NAMES = ("approvals.json", "own-approvals.json")
 _OLD_NAMES = (
-    *("revocations.json", "hosts.json", "invitations.toml", "joined-members.digest"),
+    *("hosts.json", "invitations.toml", "joined-members.digest"),
     *("amendment-approval.toml", "approval.toml", "upgrade-approval.toml", *_LEDGER_NAMES),
 )
+_REVOCATIONS_NAME = "revocations.json"
+_REFUSED_REVOCATIONS = b'{"use the later burstmesh that runs this peer": true}\n'
+"""An earlier `credential` command never opens data/, and would report a revocation that no start
+reads. It exits for this unknown key, and prints it."""
 _REPLACED_GENERATION_YEAR = 9999
 """Marks an entry of `expiries` that is no digest, but a generation."""
 _MIN_TIMED_GENERATION = 1 << 41
@@ -147,7 +151,7 @@ def import_decisions(
 
 
 def report_lapses(directory: Path) -> None:
-    if any((directory / name).exists() for name in _OLD_NAMES):
+    if _read_revocations(directory) or any((directory / name).exists() for name in _OLD_NAMES):
         logger.warning(
             "moving the revocations and exclusions in %s into the log. Its pending approvals, "
             "unused tokens and staged upgrade lapse: repeat `amend`, `members`, `invite` or "
@@ -159,6 +163,8 @@ def report_lapses(directory: Path) -> None:
 def remove_old_files(directory: Path) -> None:
     for path in filter(os.path.lexists, (directory / name for name in _OLD_NAMES)):
         remove_file(path)
+    if _read_file(path := directory / _REVOCATIONS_NAME) != _REFUSED_REVOCATIONS:
+        replace_shared_file(path, _REFUSED_REVOCATIONS)
     for copy_directory in _list_copy_directories(directory):
         names = ("hosts.json", _LEDGER_NAMES[0], "revocations-*")
         for path in (path for name in names for path in copy_directory.glob(name)):
@@ -188,6 +194,11 @@ def _read_file(path: Path) -> bytes | None:
         if error.errno in DAMAGE_ERRNOS:
             return b""
         raise InputError(f"{path}: {error.strerror}") from error
+
+
+def _read_revocations(directory: Path) -> bytes | None:
+    content = _read_file(directory / _REVOCATIONS_NAME)
+    return None if content == _REFUSED_REVOCATIONS else content
 
 
 def _decode_file(content: bytes | None, file_type: type[_FileT]) -> _FileT | None:
@@ -266,12 +277,12 @@ def _convert_revocations(
         owner = f"{key} {load_fork_id(founders_path)}{load_founders_id(founders_path)}"
         name = f"revocations-{hash_bytes(owner.encode()).hex()[:32]}.json"
         contents.append(_read_file(copy_directory / name) or b"")
-    own = _decode_file(content := _read_file(path := directory / "revocations.json"), _Revocations)
+    own = _decode_file(content := _read_revocations(directory), _Revocations)
     copies = list(filter(None, (own, *(_decode_file(c, _Revocations) for c in contents))))
     if content is not None and not (copies or is_replaced):
         raise InputError(
-            f"{path} is empty or corrupt; restore it, or run `burstmesh credential {directory} "
-            "--revoke-all` and issue new credentials"
+            f"{directory / _REVOCATIONS_NAME} is empty or corrupt; restore it, or run `burstmesh "
+            f"credential {directory} --revoke-all` and issue new credentials"
         )
     expiries = {digest: time for copy in copies for digest, time in copy.expiries.items()}
     replaced = {int(k, 16) for k, t in expiries.items() if t.year == _REPLACED_GENERATION_YEAR}
