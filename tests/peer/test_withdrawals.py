@@ -56,6 +56,6 @@ def test_withdrawal_takes_back_a_change_of_members_that_approve_joined(tmp_path,
         expected = list_pending_changes(second.directory)
         (change,) = [change for change, names in expected if names == [second.name]]
         run_cli("amend", first.directory, "--approve", change.digest)
-        assert len(list_pending_changes(first.directory)[-1][1]) == 2
+        assert (change, [first.name, second.name]) in list_pending_changes(first.directory)
         run_cli("amend", first.directory, "--withdraw")
     assert list_pending_changes(first.directory) == [(change, [second.name])]
