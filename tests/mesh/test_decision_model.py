@@ -27,7 +27,14 @@ from burstmesh.mesh.decisions.commands import (
     RevokeAll,
     Withdraw,
 )
-from burstmesh.mesh.decisions.state import DecisionState, LogReplay, apply_entry
+from burstmesh.mesh.decisions.requests import LabDecisions, RequestFile
+from burstmesh.mesh.decisions.state import (
+    DecisionState,
+    LogReplay,
+    apply_entry,
+    apply_step,
+    record_decision,
+)
 from burstmesh.storage.log import RecordLog
 from burstmesh.testbed.simulator.decision_checker import DecisionChecker
 from burstmesh.testbed.simulator.disk import SimulatedDisk
@@ -160,6 +167,17 @@ def test_token_binds_one_key_and_its_withdrawal_leaves_no_approval():
         counts[sum(not state.results["a", index] for index in (1, 2))] += 1
         assert not (state.get_lab("a").invitations or state.list_pending_changes())
     assert set(counts) == {0, 1}
+
+
+def test_new_key_keeps_the_exclusions_of_its_lab_but_none_of_its_tokens():
+    invite = Invite(name="d", invitation=Invitation(guest_certificate="g", expiry_time=0.0))
+    exclusion = ExcludeHost(host_name="faulty", records=(EXCLUSION,))
+    state = DecisionState(members=MEMBERS)
+    for name in "ab":
+        state = record_decision(record_decision(state, name, 0, invite), name, 1, exclusion)
+    state = apply_step(state, 1, (), NEW_KEY.members)
+    assert [list(state.get_lab(name).invitations) for name in "ab"] == [[], ["d"]]
+    assert LabDecisions(NEW_KEY.members[0], state, RequestFile()).lab.exclusions == (EXCLUSION,)
 
 
 def test_unknown_command_has_no_effect():

@@ -76,8 +76,8 @@ def test_every_interruption_leaves_the_same_decisions(directory, tmp_path, monke
         assert read_decisions(directory).file.requests == expected.file.requests
         migrate_directory(directory)
         assert read_decisions(directory).file.requests == expected.file.requests
-        assert set(OLD_NAMES) & set(files := read_files(directory)) == {"revocations.json"}
-        check_refused_revocations(files["revocations.json"])
+        assert set(OLD_NAMES) & set(read_files(directory)) == {"revocations.json"}
+        check_refused_revocations((directory / "revocations.json").read_bytes())
     assert failing_index > 10
 
 

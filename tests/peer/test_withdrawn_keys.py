@@ -12,7 +12,7 @@ from tests.support.decisions import (
     load_member_approval,
     wait_for_logs,
 )
-from tests.support.deployment import reserve_address
+from tests.support.deployment import read_output, reserve_address
 from tests.support.guests import call_command, copy_directory, create_guest, redeem_token
 from tests.support.meshes import wait_until
 from tests.support.running_peers import kill_peer, wait_for_progress
@@ -168,3 +168,29 @@ def test_founder_repeats_its_join_after_its_token_has_expired(inviter, monkeypat
     monkeypatch.setattr(Invitation, "is_expired", True)
     offer = redeem_token(inviter, token, guest)
     assert offer.founders_text and offer.run
+
+
+def test_members_add_approves_no_key_of_a_restored_invitation(peers, member, tmp_path):
+    add_guest(member, "d")
+    wait_for_mesh(member)
+    kill_peer(peers[0])
+    backup = copy_directory(member, tmp_path / "backup")
+    call_command("invite", member, "d", "--withdraw")
+    peers[0].start()
+    wait_for_mesh(member)
+    kill_peer(peers[0])
+    call_command("members", "add", copy_directory(backup, member), "d")
+    peers[0].start()
+    wait_for_mesh(member)
+    assert not list_pending_changes(peers[1].directory)
+    wait_until(lambda: "token has been withdrawn or replaced" in read_output(peers[0]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founding has no log")
+@pytest.mark.parametrize("options", [[], ["--withdraw"]])
+def test_restore_makes_no_dropped_key_a_founder(inviter, tmp_path, options):
+    dropped = add_guest(inviter, "b")[1]
+    backup = copy_directory(inviter, tmp_path / "backup")
+    call_command("invite", inviter, "b", *options)
+    founding._save_founders(copy_directory(backup, inviter))
+    assert dropped not in read_membership(inviter)[1]

@@ -56,12 +56,13 @@ def add_member(
 
     if any(member.name == name for member in read_membership(peer_directory)[1]):
         raise InputError(f"{name!r} is already a member; use `burstmesh members replace`")
+    guest_certificate = ""
     if certificate:
         member = Member(name=name, certificate=_load_certificate(certificate, name))
     else:
-        member = _find_joined_lab(peer_directory, name)
+        member, guest_certificate = _find_joined_lab(peer_directory, name)
     member = member if address is None else replace(member, address=address)
-    _approve_change(peer_directory, None, member)
+    _approve_change(peer_directory, None, member, guest_certificate)
 
 
 @subcommands.command("remove")
@@ -112,8 +113,11 @@ def _load_certificate(path: Path, name: str) -> str:
     return certificate
 
 
-def _find_joined_lab(peer_directory: Path, name: str) -> Member:
-    """No pending change has this lab's own guest if another one was pending at its `join`."""
+def _find_joined_lab(peer_directory: Path, name: str) -> tuple[Member, str]:
+    """Also return the guest certificate of this lab's token, if the key has used that.
+
+    No pending change has this lab's own guest if another one was pending at its `join`.
+    """
     from burstmesh.directory.decisions import read_decisions
     from burstmesh.directory.members import is_removed_member
     from burstmesh.mesh.decisions.commands import ApproveMembers
@@ -138,13 +142,13 @@ def _find_joined_lab(peer_directory: Path, name: str) -> Member:
                 "lab's token; see `burstmesh amend --pending`, and use `invite --withdraw` or "
                 "give --certificate"
             )
-        return guest
+        return guest, invitation.guest_certificate
     if len(candidates) != 1:
         raise InputError(
             f"{len(candidates)} pending changes add {name!r}; see `burstmesh amend --pending`, or "
             "give --certificate"
         )
-    return candidates.pop()
+    return candidates.pop(), ""
 
 
 def _find_member(peer_directory: Path, name: str) -> Member:
@@ -156,13 +160,15 @@ def _find_member(peer_directory: Path, name: str) -> Member:
     return members[name]
 
 
-def _approve_change(peer_directory: Path, removed: Member | None, added: Member | None) -> None:
+def _approve_change(
+    peer_directory: Path, removed: Member | None, added: Member | None, guest_certificate: str = ""
+) -> None:
     from burstmesh.directory.members import read_membership
 
     membership_step, members = read_membership(peer_directory)
     unsorted = [member for member in (*members, added) if member and member != removed]
     new_members = tuple(sorted(unsorted, key=lambda member: member.name))
-    approve_member_list(peer_directory, membership_step, members, new_members)
+    approve_member_list(peer_directory, membership_step, members, new_members, guest_certificate)
 
 
 def approve_member_list(
@@ -170,6 +176,7 @@ def approve_member_list(
     membership_step: int,
     members: tuple[Member, ...],
     new_members: tuple[Member, ...],
+    guest_certificate: str = "",
     is_joined: bool = False,
 ) -> None:
     from burstmesh.cli.decisions import log_decision
@@ -177,7 +184,8 @@ def approve_member_list(
     from burstmesh.mesh.consensus.paxos import get_majority
 
     approval = create_member_approval(peer_directory, membership_step, members, new_members)
-    log_decision(peer_directory, replace(approval, is_joined=is_joined))
+    approval = replace(approval, is_joined=is_joined, guest_certificate=guest_certificate)
+    log_decision(peer_directory, approval)
     print(
         f"approved: {describe_change(members, new_members)}\nIt commits with the next step after "
         f"{get_majority(len(members))} of the {len(members)} members have approved the change "

@@ -58,6 +58,8 @@ class ApproveMembers(_Decision, frozen=True, kw_only=True):
     members: tuple[Member, ...]
     is_joined: bool = False
     """From `amend --approve`, so `amend --withdraw` takes it back."""
+    guest_certificate: str = ""
+    """That of the lab's token from which the new key is. A backup may lack its withdrawal."""
     subject: ClassVar[ApprovalSubject] = "members"
 
     @property

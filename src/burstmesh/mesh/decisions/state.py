@@ -49,7 +49,7 @@ _Members: TypeAlias = tuple[Member, ...]
 
 
 class LabState(msgspec.Struct, frozen=True):
-    """What a lab decides alone. It belongs to the lab's name, and so outlasts its key."""
+    """What a lab decides alone. It belongs to the lab's name; only its tokens end with its key."""
 
     generation: int = 0
     """See `Revocations`."""
@@ -144,7 +144,14 @@ def apply_step(
         state = _commit_amendments(state, amendments)
     if members:
         committed_at = state.committed_at | {format_digest(hash_members(members)): position}
+        approver_ids = set(map(get_approver_id, members))
+        labs = state.labs | {
+            member.name: replace(state.labs[member.name], invitations={})
+            for member in state.members
+            if member.name in state.labs and get_approver_id(member) not in approver_ids
+        }
         state = replace(state, members=members, membership_step=step, committed_at=committed_at)
+        state = replace(state, labs=labs)
     return _decide_upgrade(state)
 
 
@@ -192,6 +199,9 @@ def _record_effect(state: DecisionState, name: str, decision: Decision) -> Decis
                     f"step {state.membership_step} has changed the members since the command read "
                     "them; see `burstmesh members list`, and repeat it"
                 )
+            guest_certificates = (item.guest_certificate for item in lab.invitations.values())
+            if decision.guest_certificate not in ("", *guest_certificates):
+                raise InputError("the new member's token has been withdrawn or replaced")
             return _set_approval(state, decision)
         case Withdraw():
             if state.committed_at.get(decision.digest, decision.base) > decision.base:
