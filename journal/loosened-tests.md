@@ -398,3 +398,26 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
+
+## Tests that changed with the decision log
+
+A model that had not written [this design](decisions-in-the-log.md) compared them with commit c352daf4. Tests of the ledger, the token markers and the copies in `/dev/shm` went with those mechanisms.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_members_add_approves_no_key_of_a_restored_invitation` | Deleted | The promise was broken: the log accepted the dropped key. It now refuses that approval, and the test is back |
+| `test_lab_with_a_new_key_gets_the_exclusions_of_its_earlier_key` | Deleted | The promise held, but had no test. Its successor also found that a new key inherited the earlier key's tokens, which is fixed |
+| `test_restore_makes_no_dropped_key_a_founder`, deleted; `test_founders_have_no_withdrawn_key` without restores | A founding has no log | Weaker, since the product is. It is an expected failure and a known issue, not a limit: c352daf4 covered it |
+| `test_approver_that_cannot_upgrade_does_not_count`, deleted; `test_program_that_was_deleted_after_its_last_check_does_not_count`, inverted | A broken program counts | Weaker, since the product is. It is an expected failure and a known issue |
+| `test_lone_member_has_a_copy_in_shared_memory`, and the lone member's restored exclusion and upgrade | Deleted | Weaker without a reboot. That is the design's limit, a restore of every copy, and the guarantees state it |
+| `test_amendment_that_is_withdrawn_during_a_step_does_not_commit` | The withdrawal is too late, and a majority revokes the list | Another promise, by design. The final assertion is the same |
+| test_stored_approvals.py, test_stored_format_5.py | Pending approvals lapse | By design, with an upgrade step. The checksums are the same |
+| `test_simulator_finds_the_bug` | Two directed tests replace a sweep of seeds | They show that the checker notices both bugs, with a control. Nothing now shows that random scenarios reach them |
+| test_root_commands.py | One test replaces nine | As strict: the others concerned the owner's files in `/dev/shm` |
+| `test_early_labs_neither_await_nor_admit_a_key_that_a_late_lab_knows_as_dropped` | Two dropped keys may link to each other | Slightly looser. Neither is ready, or reaches a remaining member |
+| test_damaged_log_amendments.py, test_lone_repair.py | They also delete `log-tail` | As strict: that file now holds entries, so the damage is greater and the assertions are the same |
+| `test_withdrawal_takes_back_a_change_of_members_that_approve_joined` | It assumed the order of two labs' entries, and failed under load | It now names the change and both approvers |
+| `upgrade --withdraw` | No test had a peer without a majority | It reported a withdrawal that then failed. It now waits for the log, and has a test |
+
+No test runs the program of c352daf4. On real processes, its running mesh upgraded by its own `upgrade`, and labs that migrated at different times kept their revocations, members,
+amendments and fork, with the reference's checksums. So did a first start that was killed, or got ENOSPC, at each rename, unlink and sync of the migration.

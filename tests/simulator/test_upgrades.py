@@ -140,6 +140,16 @@ def test_lab_with_a_broken_program_does_not_execute_it_until_it_is_repaired():
     assert simulation.world.run_until(lambda: broken.version == "1", 70)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no failed check")
+def test_lab_whose_program_breaks_leaves_the_mesh_a_majority():
+    simulation, (broken, other) = start_simulation(2)
+    stage_upgrade(simulation, [broken])
+    broken.is_program_broken = True
+    check_no_peer_upgrades(simulation)
+    stage_upgrade(simulation, [other])
+    check_no_peer_upgrades(simulation)
+
+
 def test_withdrawal_is_either_too_late_or_strands_no_peer():
     outcomes = set()
     for delay_s in (0.0, 0.01, 0.03, 0.1, 0.3, 0.6):
