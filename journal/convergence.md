@@ -41,24 +41,39 @@ Held-out losses, and tokens against the first row.
 ## 7-bit products
 
 A cost of 1% is below the noise of these runs. So other runs had 6 and 5 bits, from a build that passed that limit to the same kernels. Their rounding has 17 and 72 times the variance of 8 bits, and that of 7 bits 4 times.
-All are the reference trainer at 1.1M with int8 Muon. The corpus was prepared again, so their losses are not comparable with those above.
+All are the reference trainer at 1.1M with int8 Muon. The corpus was prepared again, so their losses are not comparable with those above, and 1% of the tokens is 0.0032.
 
 | Bits, forward and backward | Loss, seeds 1 and 2 | Tokens | Scaled to 7 bits by the added variance |
 |---|---|---|---|
 | 8, 8 | 2.7163, 2.7185 | | |
-| **7, 7** | 2.7230, 2.7221 | +2.0%, +1.1% | |
-| 6, 6 | 2.7417, 2.7267 | +7.8%, +2.4% | +1.0% |
-| 5, 5 | 2.7779, 2.7788 | +20%, +19% | +0.8% |
-| 8, 5 | 2.7427, 2.7347 | +8.1%, +4.9% | +0.3% |
+| **7, 7** | 2.7230, 2.7221 | +2.1%, +1.1% | |
+| 6, 6 | 2.7417, 2.7267 | +8.2%, +2.6% | +1.0% |
+| 5, 5 | 2.7779, 2.7788 | +21%, +21% | +0.8% |
+| 8, 5 | 2.7427, 2.7347 | +8.5%, +5.1% | +0.3% |
+
+## Muon's iterations
+
+A wider matrix has more singular values below the fitted range. To imitate that at 1.1M, a build omitted the second iteration, so the range began at 0.024 instead of 0.006. Another had five iterations, from 0.0015.
+
+| Iterations | Loss, seeds 1 and 2 | Tokens |
+|---|---|---|
+| 3 | 2.7302, 2.7224 | +4.4%, +1.2% |
+| **4** | 2.7163, 2.7185 | |
+| 5 | 2.7354, 2.7168 | +6.1%, -0.5% |
+
+I expected the loss to fall with each iteration, but three and five have the same mean. Seed 1 of the baseline is better than every variant by more than seed 2, so it was probably lucky.
+These runs thus show no cost of the range, and cannot exclude 3%.
+
+![Loss curves of the bits and iterations, from convergence/1m-bits.jsonl](convergence/1m-bits.png)
 
 ## Decisions
 
-- **Products have 7 bits** in numerics version 7. They cost 0.8 to 1.5% of the tokens, and [save 11 to 15% of a shard's time](seven-bit-products.md), or 26% on AVX2.
+- **Products have 7 bits** in numerics version 7. They cost 0.8 to 1.6% of the tokens, and [save 11 to 15% of a shard's time](seven-bit-products.md), or 26% on AVX2.
 - **int8 Muon is in the recipe.** It halves a peer's CPU time, and takes the time from a clipped gradient to its record from 10 s to under 2 ([int8-muon.md](int8-muon.md)).
   That is over twice 3.5% of any step below 100 s whose pace the peers set.
 - **I had expected no cost at all.** At 21M the gap is steady from step 700 on. One seed cannot tell it from noise, nor the iterations from the rounding.
   I suspect the iterations, which raise the smallest singular values 186 times, against PyTorch's 484. On SmolLM2's gradients, the cosine to the exact polar factor is 0.947, against 0.969.
-  Four iterations fitted from 0.003 have 0.957, with singular values from 0.76 to 1.24, and five from 0.0015 have 0.997. Neither was trained.
+  Four iterations fitted from 0.003 have 0.957, with singular values from 0.76 to 1.24, and five from 0.0015 have 0.997. Five [gained nothing at 1.1M](#muons-iterations), and take a quarter longer, so the arithmetic is unchanged.
 - **Momentum 0.9 is dropped.** It leads by 0.2 at step 300, and by nothing from step 1,300 on. That explains the 8% which it seemed to save in a shorter run.
 - **AdamW's rate has no key.** With momentum 0.9, three times the rate saved 5% at 21M, and 2 to 3% at 1.1M. With the recipe's 0.95, it cost 1% at 1.1M. Commit 538bb206 has the key, with which the small trials ran.
   A second seed at 21M should decide it.
@@ -66,5 +81,17 @@ All are the reference trainer at 1.1M with int8 Muon. The corpus was prepared ag
 
 ## Not measured
 
-- At 21M: a second seed, resolution 4, and the estimated clipping factor beyond the 139 clipped steps of 2,000.
-- A delay of 2, 7-bit weights in the backward pass, and a sampled backward pass of the head. The emulation has them as `delay_steps=2`, `backward_bits=7` and `head_threshold=0.001`, which have run only for 60 steps of a tiny model.
+Seven further requests for a GPU, over 90 minutes, found none free. A run of 8M parameters would take about five hours on a core.
+
+- At 21M: a second seed, 7-bit products, other iterations, resolution 4, and the estimated clipping factor beyond the 139 clipped steps of 2,000.
+- A delay of 2, int8 attention scores, and a sampled backward pass of the head. So none of them is built.
+
+The emulation has all of these, but they have run only for a few steps on a CPU. With `branch_step`, the trials of a seed share their first steps, in which most of the noise arises.
+With `backward_bits=7`, activations have rounding errors too. This should take about 15 minutes on an H200:
+
+```sh
+base=model=21m,sequences=208,rate=0.004,precision=int8,delay=pipelined,muon_precision=int8,branch_step=500
+base=$base,seed=2 bits=backward_bits=7,forward_bits=7
+python -m benchmarks.learning.pytorch CORPUS_DIRECTORY $base $base,{muon_precision=bf16,muon_fit=5} \
+    $base,{$bits,$bits\,score_bits=8\,head_threshold=0.001,adamw_rate_factor=3,resolution=4,delay_steps=2}
+```
