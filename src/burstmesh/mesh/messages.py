@@ -1,13 +1,12 @@
 """The messages among peers. Each may be lost, repeated or reordered."""
 
-from functools import reduce
+from collections import Counter
+from functools import cached_property, reduce
 from operator import or_
 from typing import Literal, TypeAlias
 
 import msgspec
 
-from burstmesh.config.approvals import ApprovalSequences, ApprovalSet
-from burstmesh.config.run import Amendments
 from burstmesh.mesh.consensus import paxos
 from burstmesh.mesh.consensus.paxos import Ballot
 from burstmesh.net.frames import Index
@@ -301,7 +300,7 @@ class PoolReport(_Report, frozen=True):
         return self.working_step >= step or step in self.later_steps
 
 
-class StepReport(_Report, frozen=True):
+class StepReport(_Report, frozen=True, dict=True):
     plan_version: PlanVersion | None = None
     epoch: int = 0
     """See `MeshStep`."""
@@ -315,8 +314,16 @@ class StepReport(_Report, frozen=True):
 
     def get_received_mask(self, shards: ShardRange) -> int:
         """Return the chunks of which the peer has received the sum over `shards`."""
-        sums = (pool_sum for receipt in self.receipts for pool_sum in receipt.pool_sums)
-        return reduce(or_, (chunks.mask for key, chunks in sums if key == shards), 0)
+        return self._received_masks[shards]
+
+    @cached_property
+    def _received_masks(self) -> Counter[ShardRange]:
+        """A leader asks for each pair of labs in each tick."""
+        masks = Counter[ShardRange]()
+        for receipt in self.receipts:
+            for shards, chunks in receipt.pool_sums:
+                masks[shards] |= chunks.mask
+        return masks
 
 
 class FaultReport(_Report, frozen=True):
@@ -356,12 +363,12 @@ class LogReport(_Report, frozen=True):
     """See `HeadComparison`."""
 
 
-class ApprovalReport(_Report, frozen=True):
-    sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    saved_sequences: ApprovalSequences = msgspec.field(default_factory=ApprovalSequences)
-    """Those of the approvals that are durable on the peer's disk."""
-    expected_amendments: Amendments | None = None
-    """Those that the peer expects the next record to hold, unless they are the committed ones."""
+class DecisionReport(_Report, frozen=True):
+    approval_ids: tuple[int, ...] = ()
+    """The lab's unlogged approvals and withdrawals. The leader logs them before the next step."""
+    entry_count: int = 0
+    """Of the control entries in the peer's log."""
+    has_accepted_entry: bool = False
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -385,7 +392,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     check_results: tuple[CheckResult, ...] = ()
     fetch: FetchReport = FetchReport()
     log: LogReport = LogReport()
-    approvals: ApprovalReport = ApprovalReport()
+    decisions: DecisionReport = DecisionReport()
 
     @property
     def role(self) -> tuple[object, ...]:
@@ -402,37 +409,6 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
 class Padding(Message, frozen=True):
     """Its payload only fills a link that is being probed."""
-
-
-class Approvals(Message, frozen=True):
-    """Those that the recipient's heartbeat lacks."""
-
-    approvals: ApprovalSet
-
-
-UpgradeState: TypeAlias = Literal["staged", "due", "ready", "failed"]
-"""Before its step, after it, after a majority's and a further check, or after a failed check."""
-
-
-class UpgradeOffer(msgspec.Struct, frozen=True):
-    """A peer's staged upgrade."""
-
-    step: int
-    version: str
-    state: UpgradeState
-
-
-class UpgradeReport(Message, frozen=True, kw_only=True):
-    """Handshakes carry it between any two versions, so new fields must be optional and last."""
-
-    run_id: str
-    approver_id: str
-    version: str
-    offer: UpgradeOffer | None
-    step: int
-    """The highest one that the sender knows to be committed."""
-    membership_step: int
-    member_ids: tuple[str, ...]
 
 
 class ItemKey(msgspec.Struct, frozen=True, array_like=True):
@@ -497,8 +473,6 @@ class ControlEntries(Message, frozen=True):
 MeshMessage: TypeAlias = (
     Heartbeat
     | Padding
-    | Approvals
-    | UpgradeReport
     | Plan
     | PoolSum
     | FinishedChunk

@@ -2,7 +2,6 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from burstmesh.config.members import (
     parse_address,
 )
 from burstmesh.config.run import RunConfig
-from burstmesh.directory.fault_record_file import open_fault_records
 from burstmesh.launch.batch.launcher import BatchLauncher
 from burstmesh.launch.batch.pilot_job import PilotJobTemplate
 from burstmesh.launch.credential_renewer import CredentialRenewer
@@ -35,9 +33,6 @@ from burstmesh.net.transport import Transport
 from burstmesh.peer.core import PoolSetup
 from burstmesh.peer.opened_peer import OpenedPeer
 from burstmesh.peer.pool_limiter import PoolLimiter
-from burstmesh.peer.vote_digest import (
-    find_digest_directory,
-)
 from burstmesh.pool.audits.canary import ComputeCanary
 from burstmesh.pool.context import AUDIT_WORKER_PREFIX
 from burstmesh.pool.demand import MeshState
@@ -96,8 +91,7 @@ class WorkerAccess:
         if renewer:
             renewer.start(self._runtime, lambda: self._transport.revocations)
 
-    def create_pool_setup(self, submit_write: Callable[..., None]) -> PoolSetup:
-        """`submit_write` takes the arguments of `DiskQueue.submit`."""
+    def create_pool_setup(self) -> PoolSetup:
         opened = self._opened
         return PoolSetup(
             replace(opened.config.pool, workers=self.limiter.worker_count),
@@ -109,12 +103,6 @@ class WorkerAccess:
                 self._prepare_model,
                 self._prepare_audit_launcher,
             ),
-            open_fault_records(
-                opened.directory,
-                submit_write,
-                partial(find_digest_directory, opened.directory),
-                opened.digests.write_copy,
-            ),
         )
 
     def start_credential_renewal(self) -> None:
@@ -125,7 +113,7 @@ class WorkerAccess:
     def update_pilots(self, node: MeshNode, pool: Pool, mesh: MeshState) -> None:
         opened = self._opened
         self._transport.renew_credentials(partial(renew_worker_certificate, opened.credential))
-        pool.manager.is_run_finished = node.completion.is_confirmed
+        pool.manager.is_run_finished = node.decisions.is_run_finished
         self.release_pilots(node)
         fields = (pool.context.run, node.replica.head.step, opened.layout, pool.context.plan)
         self.pilots.announce_host_plan(plan := create_host_plan(*fields))
@@ -146,7 +134,7 @@ class WorkerAccess:
 
     def release_pilots(self, node: MeshNode) -> None:
         """Pilots stay for a pause at `until_step`, and until a majority has shown any extension."""
-        if node.completion.is_confirmed:
+        if node.decisions.is_run_finished:
             self.pilots.announce_finished_run()
 
     def _apply_limit(self, node: MeshNode, pool: Pool, mesh: MeshState) -> bool:

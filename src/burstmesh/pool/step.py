@@ -60,9 +60,7 @@ class PoolStep:
         self.is_blocked = self.has_queued_tasks = False
         self.scheduler = scheduler = Scheduler(self.context, pool.manager, pool.estimator)
         self.dispatcher = Dispatcher(context, pool.manager, pool.estimator, scheduler)
-        self.groups = ReductionGroups(
-            context, topology, pool.estimator, scheduler, pool.manager.replace_worker
-        )
+        self.groups = ReductionGroups(context, topology, pool.estimator, scheduler)
         self._runner = runner = RepetitionRunner(pool, scheduler)
         self.auditor = Auditor(pool, scheduler, runner, self._handle_divergence)
         self.requests = RepetitionRequests(
@@ -146,8 +144,6 @@ class PoolStep:
         match message:
             case messages.Sum():
                 self.collector.reducer.handle_sum(link, message, payload)
-            case messages.StagedSums():
-                self.collector.reducer.handle_batch(link, message)
             case messages.Offer():
                 self.collector.reducer.handle_offer(link, message)
             case messages.AuditResult():
@@ -182,7 +178,7 @@ class PoolStep:
         return self.list_servers().union(
             task.role.worker
             for task in self.scheduler.iterate_tasks()
-            if task.role and (task.needed or not task.is_summed_by_aggregator)
+            if task.role and (task.needed or not task.total)
         )
 
     def remove_ended_work(self) -> None:
@@ -242,7 +238,7 @@ class PoolStep:
         is_paused = request_mode is RequestMode.PAUSED
         self.groups.route_tasks(is_paused)
         self.collector.update_inputs(scheduler.assignments, request_mode)
-        assign_holders(self._context, self.topology, tasks, self._pool.estimator.running)
+        assign_holders(self._context, self.topology, self._pool.estimator, tasks)
         self.has_queued_tasks = bool(scheduler.list_queued())
         self.is_blocked = any(attempt.state == "blocked" for attempt in scheduler.running.values())
         self.relays.update_workers(self._members)
@@ -256,8 +252,7 @@ class PoolStep:
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
     def _defers_samples(self) -> bool:
-        task_s = self._pool.estimator.median_task_duration_s
-        return self._pool.rotation.can_defer_samples(self.step_id.step, task_s)
+        return self._pool.rotation.can_defer_samples(self._pool.estimator.median_task_duration_s)
 
     def _start_repetitions(self) -> None:
         """A sample takes neither a worker that a retry may need, nor one that holds sums."""
@@ -275,7 +270,8 @@ class PoolStep:
             return
         idle = [w for w in idle if not scheduler.holds_open_sums(w)]
         if is_deferred:
-            idle = [w for w in idle if len(get_works(w.cpu_set)) < w.cpu_set.core_count]
+            step = self.step_id.step
+            idle = [w for w in idle if len(get_works(w.cpu_set, step)) < w.cpu_set.core_count]
         self.auditor.start_repetitions(idle, is_awaited=False)
         self.requests.start_repetitions(idle, is_awaited=False)
 
