@@ -81,7 +81,7 @@ These runs thus show no cost of the range, and cannot exclude 3%.
 
 ## Not measured
 
-Seven further requests for a GPU, over 90 minutes, found none free. A run of 8M parameters would take about five hours on a core.
+Eight further requests for a GPU, over 90 minutes, found none free. A run of 8M parameters would take about five hours on a core.
 
 - At 21M: a second seed, 7-bit products, other iterations, resolution 4, and the estimated clipping factor beyond the 139 clipped steps of 2,000.
 - A delay of 2, int8 attention scores, and a sampled backward pass of the head. So none of them is built.
