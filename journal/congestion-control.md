@@ -90,14 +90,23 @@ The kernel's pacing covers repeated segments and a relay's circuits too, and nee
 
 A first limit needs three lossy samples: after one, a lab had limited itself to a quarter of its link during slow start.
 
-The final rule gave 1.10 times the limit with 3.7% repeated, against 1.53 and 17% without it, and 1.18 and 2.4% with CUBIC.
+The final rule, over six steps with their start-up. The runs with both directions limited alternated, on 4 cores of a machine whose load was 60 to 100.
+
+| | Step / limit, both directions limited | Repeated | Only the uplinks, one run at a load of 30 |
+|---|---|---|---|
+| BBR | 1.51, 1.55, 1.66 | 13, 17, 17% | 1.53 |
+| **Paced BBR** | 1.45, 1.18, 1.13 | 4.6, 3.4, 3.4% | 1.10 |
+| CUBIC | 1.24 | 2.2% | 1.18 |
+
+The slow paced run sent only 78 Mbit/s. It was not traced; a pause of the machine or one lab's low estimate would both do that.
 
 With `--upload-mbit 50`, a lab's interface sent 49.7 Mbit/s. Plans need no knowledge of that limit, since the probes measure a paced link like any other.
+In the eight labs of `cliffs`, one with `upload_mbit = 3` sent at most 2.97 Mbit/s in any 5 s. It had no chunks, and no shards after step 1, and the run equalled the reference.
 
-| `benchmarks.cliffs`, one run each | Share |
+| `benchmarks.cliffs` | Share |
 |---|---|
 | `loss-0.1`, `loss-1` | 1.01, 1.07 |
-| `nat` | 0.79, with three steps of twice the time; 0.97 against the same control |
+| `nat` | 0.79, 0.89 and 0.96, at loads of 40 to 120. Alternately, its steps took 4.62 and 5.29 s without the pacing, and 4.60 and 5.37 s with it |
 
 ## Splitting payloads: no gain
 
