@@ -1,6 +1,5 @@
 """Real pools with a host whose results are far too large. The checker sees every committed term."""
 
-import dataclasses
 from collections import Counter
 
 import pytest
@@ -173,13 +172,17 @@ def test_a_wrong_duplicate_is_refuted_by_a_third_lab_or_quarantines_both_hosts(m
 def test_a_labs_only_host_does_not_confirm_its_gross_error_while_another_lab_pauses(
     is_leader, host_count, pause_s
 ):
-    """A lab with a second host waits for no other."""
+    """A lab with a second host waits for no other. A replacement pauses until the same time."""
     lab = start_fault(2, is_leader, host_count=host_count)
-    launcher = lab.others[0].launcher
-    launcher.profile = dataclasses.replace(launcher.profile, launch_s=pause_s)
-    for worker in launcher.workers.values():
+    launcher, resumes_at = lab.others[0].launcher, lab.world.time + pause_s
+
+    def pause_worker(worker):
         worker.process.pause()
-        lab.world.call_later(pause_s, worker.process.resume)
+        lab.world.call_later(max(0.0, resumes_at - lab.world.time), worker.process.resume)
+
+    launcher.on_start = pause_worker
+    for worker in launcher.workers.values():
+        pause_worker(worker)
     assert lab.world.run_until(lambda: lab.world.counters["repetition_mismatch"], 20)
     assert len(lab.simulation.checker.records) == lab.step - 1
 
