@@ -28,7 +28,16 @@ in every step. Each figure is the mean of two seeds of 6 to 10 steps, so differe
 | 6 hosts, 58 shards | 12.7 | 14.9 | 14.3 | 2.9 | 1.9 |
 | The same with 8 workers a host | 12.7 | 17.0 | 15.5 | 6.0 | 3.7 |
 
-The rows with several hosts precede the last small changes. Each `replay` is one run of seed 1:
+The rows with several hosts precede the last small changes. The final code, with [durable totals](durable-totals.md) on both sides and faults of the aggregators too:
+
+| Simulated lab | Step before | After | Spread before | After | Reconciliations, CPU-s a step |
+|---|---|---|---|---|---|
+| 3 hosts, 26 shards, slow | 15.7 | 14.9 | 5.1 | 2.0 | 0.24, 0.25 |
+| 6 hosts, 58 shards | 14.7 | 14.7 | 2.0 | 1.7 | 0.54, 0.68 |
+| The same with 8 workers a host | 16.3 | 15.7 | 5.9 | 1.9 | 0.54, 0.64 |
+| 25 such hosts, 244 shards; only two steps | 19.2 | 19.1 | 6.3 | 4.1 | 3.4, 3.7 |
+
+Each `replay` is one run of seed 1, before durable totals:
 
 | `replay` | Step before | After | Last sum before | After |
 |---|---|---|---|---|
@@ -37,6 +46,25 @@ The rows with several hosts precede the last small changes. Each `replay` is one
 
 In the first row the last sums wait for 4-core peers, and steps range from 18 to 70 s, so it cannot show a pool's gain. **The stage gains about 0.7 s, not the modelled 4.**
 That model's median pool was 10 s too slow to begin with.
+
+### Real processes
+
+All ran on four cores of a loaded machine, and none was compared with the reference. So `hosts-local` has not run at its full size, and `large` not at all.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `hosts-local`, one host of 4 cores, 5 sequences: step, s | 6.0 | 6.1 |
+| Two hosts of 2 cores, 5 sequences, two seeds: step; spread, s | 7.6, 7.0; 2.3, 1.4 | 7.5, 7.1; 2.2, 1.9 |
+| `box --peers 1 --workers 4`, int8, alternated: fault-free tokens/s | 3,582, 3,406, 3,430 | 3,516, 3,267, 3,591 |
+| With the delay | 3,493, 3,356, 3,438 | 3,849, 3,457, 3,461 |
+| With the standard faults | 2,818, 3,203, 3,309 | 3,374, 3,097, 3,150 |
+| `pool --workers 14 --sequences 9`, at the same time: tokens/s | 607 | 614 |
+| `cliffs`, share of the ideal: `unequal-masks` | | 1.01 |
+| `slow-hosts` | 0.81 | 0.80 |
+| `pool-resize`: the loss of nine hosts; the tripling | | 0.75; over 1 |
+
+The last two are not the pool's. A slow lab of `slow-hosts` has one host. After the loss in `pool-resize`, the two open steps take 23 and 25 s and the next ones 11.
+In both, shards must leave the lab within the step.
 
 ## Each change
 
@@ -51,11 +79,12 @@ That model's median pool was 10 s too slow to begin with.
 | The above, where the newer step takes every core without an attempt | | 17.9 | 5.2 | No |
 | The newer step waits for the older one's threads | | 15.9 | 5.5 | Yes |
 | Also no penalty of half a shard on a host whose workers are busy | | 15.5 | 3.7 | Yes |
+| Tasks of two shards instead of a second round, against 15.7 and 1.9 of the final code | | 15.9 | 2.2 | No |
 
 - **My wrong guess was that the threads alone give the older step its priority.** A host with one late shard started seven attempts of the next step, paused them, and then had no
   worker for the older step's other shards. Those ran one after another on a single host. The scarce thing is the worker, not the core.
 - Pausing an attempt at 95% held its worker for 4 s. One that has less than the lag left now keeps its thread.
-- A pause of all hosts counted as the cost of their shards, and moved attempts afterwards. A long interval between two reports now counts only with its progress.
+- A pause of all hosts counted as the cost of their shards, and moved attempts afterwards. A long interval between two reports now counts only by its progress.
 - My first real benchmark gave each emulated core a quota of 0.07. Three threads then took 13.6 s for what one does in 8.6, since they wait for each other's periods, and the step
   rose from 10.7 to 11.2 s. **Where threads gain nothing, this design loses.**
 
@@ -75,7 +104,10 @@ young there. `cliffs` cannot show the gain: a new worker runs without its quota 
 ## What remains
 
 - With as many workers as cores, as in the labs of 20 and more hosts, the last shards are a short round with threads. It costs a tenth more CPU time, and its sums cannot hide behind it.
+- With 25 hosts of 8 workers, the sum followed the last attempt by 8 s instead of 5, which cancels the gain. Tasks of two shards did not shorten that, so the cause is open.
+- **A reconciliation is no cheaper.** It skips the sets' estimates while nothing can start or move, but pauses cause more reports. Its profile is flat, and the dispatcher and the threads were a third of it.
+  Only reconciling the hosts that have changed would help.
 - A host's cost is the mean since its attempts began, so a later slowdown shows late. A shorter window was not tried: the reported progress is not linear in time.
-- One host was level already. On separate machines its attempts ended within 1 to 2 s before this change.
+- One host was level already. On separate machines its attempts ended within 0.7 s in the median step before this change, and 0.8 s after. At the 90th percentile that was 4.3 and 2.0 s, with other changes between the two runs.
 - Without threads and a spare worker, one more indivisible task is one more round, so a sample still adds one there.
-- The design expected 400 lines less. About 370 went and 330 came: the rules for lone workers and for missing weights have nothing to do with the finish time.
+- The design expected 400 lines less. About 370 went and 320 came: the rules for lone workers and for missing weights have nothing to do with the finish time.

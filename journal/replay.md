@@ -36,6 +36,9 @@ Commit c352daf4's planner, seed 1, steps 5 to 12. Seconds since the median peer 
 The aim was 15% for the first three columns. **The chosen variant misses it for the median sum, by 22%,** and each row is one run whose steps
 range from 13 to 75 s. So differences under about 5 s mean nothing with that planner, and the fit has seen no second recording.
 
+The median sum's excess is mostly the weights. In the recording, hosts had them 0.2 to 0.9 s after the peer's last chunk. In a replay with a later planner that took about 3 s under a peer of
+8 cores, and 5 s or more under one of 4. The model slows both directions during a pass, but only the receiving was measured to slow. A rate for each direction would need a new fit, and was not built.
+
 The recorded run's long steps came from one peer that the planner readmitted. The replay often drops that peer as a lost link instead,
 since its merges are not slowed, and so it keeps its chunks. Its long steps then come from other 4-core peers.
 
