@@ -47,6 +47,14 @@ A lab that never gets shards thus holds its cores for a ninth of the time.
 
 The rule of two workers for each recent shard cancelled queued launches, since a pool that is still small gets few shards. A step now lowers the demand only if the pool had the workers.
 
+An independent test with two labs, steps of 30 s and a timeout of 3 s found three more cases:
+
+| Case | Effect | Change |
+|---|---|---|
+| The gate for gross errors asks an idle pool for a repetition | Only the retry woke the pool. One step waited for 57 s, which is 19 timeouts | A required repetition counts as a shard |
+| A step outlasts the timeout | A woken pool is released before the next step begins, so the lab rarely gets shards again | The timeout is at least three steps |
+| A lab without recent shards gets a whole step, as when the others reach their `hours` | It computed that step with two workers, since the demand changed only between steps | The demand includes open steps |
+
 ## HTCondor in the tests
 
 Debian 12 has no package, and conda-forge no daemons. `.ci/install-htcondor` unpacks Debian 13's, and points its programs at their own C library: 9 s and 158 MB.

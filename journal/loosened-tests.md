@@ -398,3 +398,13 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
+
+## Tests that changed with the batch launchers and a lab's limits
+
+A model that had not written [these changes](batch-launchers.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_only_a_lasting_lack_of_expected_workers_counts` | The exemption of a lab that only votes moved to the monitor | Looser: no test checked that exemption. `test_lab_that_only_votes_lacks_no_workers` does now, with real peers |
+| `test_peer_tells_its_pilots_only_of_a_pause`, `test_credential_file_is_renewed_only_with_the_members_copy`, test_service_examples.py | Further mocks, and a variable that Slurm sets | As strict: no assertion changed |
+| `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy, and these steps take about 0.1 s |

@@ -136,12 +136,9 @@ def test_restarted_peer_adopts_its_jobs_and_a_stopped_one_cancels_them(system, t
         assert system.list_jobs() == jobs
         held_s = time.monotonic() - ready_at
     wait_until(lambda: not system.list_jobs())
-    if system.kind == "slurm":
-        usage = json.loads(run_cli("usage", peer.directory, "--json").stdout)
-        rounding_s = 5 * 2  # Slurm counts whole seconds.
-        assert (
-            5 * held_s < 3600 * usage["held_core_hours"] < system.read_core_seconds() + rounding_s
-        )
+    usage = json.loads(run_cli("usage", peer.directory, "--json").stdout)
+    rounding_s = 5 * 2  # Both count whole seconds.
+    assert 5 * held_s < 3600 * usage["held_core_hours"] < system.read_core_seconds() + rounding_s
     assert not [*tmp_path.rglob("injected"), *peer.directory.glob("jobs/*.sh")]
 
 
@@ -165,6 +162,16 @@ def test_stall_releases_the_jobs_and_the_run_resumes_to_its_end(system, tmp_path
     assert_equals_reference(run_path, peer)
 
 
+def test_peer_cancels_its_jobs_when_its_directory_is_moved(system, tmp_path):
+    with create_mesh(system, write_run(tmp_path, steps=1_000_000), [1]) as mesh:
+        peer = mesh.peers[0]
+        wait_for_progress(peer)
+        peer.directory.rename(tmp_path / "moved")
+        assert peer.wait_for_exit() == 2
+        wait_until(lambda: not system.list_jobs(), timeout_s=60)
+    assert not peer.directory.exists()
+
+
 def test_failing_jobs_cause_a_backoff_and_a_status_that_names_the_cause(system, tmp_path):
     keys = {"program": ("/missing/burstmesh",), "workers_per_job": 1}
     with create_mesh(system, write_run(tmp_path), [20], **keys) as mesh:
@@ -172,6 +179,8 @@ def test_failing_jobs_cause_a_backoff_and_a_status_that_names_the_cause(system, 
         wait_for_status(peer, lambda status: "/missing/burstmesh" in (status.jobs.error or ""))
         status = get_status(peer)
         assert status.desired_workers == 20 and len(system.list_jobs()) <= 8
+        (peer.directory / "jobs").rename(tmp_path / "jobs")
+        wait_until(lambda: any(peer.directory.glob("jobs/*.log")))
 
 
 def test_doctor_reports_what_the_batch_system_refuses_or_changes(system, tmp_path):
@@ -181,7 +190,12 @@ def test_doctor_reports_what_the_batch_system_refuses_or_changes(system, tmp_pat
         "slurm": {"submit_options": ("--exclusive",)},
         "htcondor": {"worker_memory": "20GiB"},
     }
+    sbatch_cases = [
+        ({"submit_options": ("--mem-per-cpu=1G",)}, 0, "accepts a job"),
+        ({"submit_options": ("--comment",)}, 1, "requires an argument"),
+    ]
     for keys, expected_status, expected_text in [
+        *(sbatch_cases if system.kind == "slurm" else ()),
         ({}, 0, "accepts a job with 4 CPUs and 1480MiB"),
         ({"submit_options": (refused,)}, 1, "missing"),
         (oversized[system.kind], 0, ", but "),

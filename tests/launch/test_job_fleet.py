@@ -41,6 +41,7 @@ class SimulatedCluster:
 
     def restart_peer(self):
         process = Process(self.world, "peer")
+        self._directory.mkdir(exist_ok=True)
         self.launcher = BatchLauncher(process, self.config, self._directory, "key", str)
         self.launcher._system = self
 
@@ -205,6 +206,7 @@ def test_job_has_the_memory_of_the_fastest_host_plan():
         ("slurm", {"walltime": "00:00:30"}),
         ("slurm", {"submit_options": ("--job-name=mine",)}),
         ("slurm", {"submit_options": ("--array", "1-9")}),
+        ("slurm", {"submit_options": ("--job-n=mine",)}),
         ("slurm", {"submit_options": ("-t5",)}),
         ("htcondor", {"submit_options": ("a = 1\nqueue 9",)}),
         ("htcondor", {"submit_options": ("queue 9",)}),

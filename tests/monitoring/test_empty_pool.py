@@ -29,7 +29,8 @@ def test_only_a_lasting_lack_of_expected_workers_counts(samples, expected):
     assert detector.lacks_workers == expected
 
 
-def test_lab_without_workers_is_unhealthy_until_a_pilot_joins(tmp_path, monkeypatch):
+@pytest.fixture
+def zero_timeout(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import sys\n"
         "if 'peer' in sys.orig_argv:\n"
@@ -37,6 +38,17 @@ def test_lab_without_workers_is_unhealthy_until_a_pilot_joins(tmp_path, monkeypa
         "    empty_pool.TIMEOUT_S = 0.0\n"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+
+
+def test_lab_that_only_votes_lacks_no_workers(tmp_path, zero_timeout):
+    run, settings = create_run(tmp_path, steps=100_000), MeshSettings(worker_counts=[0, 1])
+    with LocalMesh(run, tmp_path / "mesh", settings) as mesh:
+        mesh.wait_for_step(3)
+        voter, other = (peer.read_output() for peer in mesh.peers)
+    assert "has had no workers" in other and "has had no workers" not in voter
+
+
+def test_lab_without_workers_is_unhealthy_until_a_pilot_joins(tmp_path, zero_timeout):
     settings = MeshSettings(worker_counts=[0], launcher=LauncherConfig(kind="external"))
     run = create_run(tmp_path, steps=100_000)
     with LocalMesh(run, tmp_path / "mesh", settings) as mesh:

@@ -56,7 +56,7 @@ def test_paused_lab_votes_and_its_pause_and_size_outlast_a_restart(tmp_path):
         assert "up to 1 workers" in run_cli("pool", peer.directory, "resume").stdout
         wait_for_workers(peer, 1)
         error = run_cli("pool", peer.directory, "resize", 3, expected_status=2).stderr
-        assert "size of 2, not 3" in error
+        assert "size of 2, not 3" in error and "raise pool.workers" in error
         wait_for_workers(peer, 2)
         wait_for_progress(peer)
     checksums = list_checksums(peer.directory)

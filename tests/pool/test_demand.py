@@ -1,6 +1,10 @@
 """When a pool releases its workers and requests them again, in simulated time."""
 
+import pytest
+
 from burstmesh.pool.demand import MeshState
+from burstmesh.testbed.simulator import engine
+from burstmesh.training.shards import ShardSet
 from tests.support.pool_simulation import create_warm_pool
 
 TIMEOUT_S = 100
@@ -36,6 +40,37 @@ def test_step_that_outlasts_the_timeout_brings_the_workers_back_with_its_commit(
         simulated, 152, lambda second: MeshState(2 + second // 150, False, True)
     )
     assert (counts[149], counts[151]) == (0, 4)
+
+
+def test_timeout_lasts_three_long_steps_also_for_pilots_unless_the_mesh_is_blocked():
+    simulated, state = create_pool(), MeshState(2, False, True, step_s=2 * TIMEOUT_S)
+    assert set(sample_workers(simulated, 5 * TIMEOUT_S - 5, lambda _: state)) == {4}
+    assert simulated.pool.update_demand(state, 4)
+    counts = sample_workers(simulated, TIMEOUT_S, lambda _: state)
+    assert not simulated.pool.update_demand(state, 4) and set(counts) == {4}
+    assert sample_workers(simulated, 10, lambda _: state)[-1] == 0
+    blocked = state._replace(is_blocked=True)
+    assert sample_workers(create_pool(), TIMEOUT_S + 5, lambda _: blocked)[-1] == 0
+
+
+@pytest.mark.parametrize("is_required", [True, False])
+def test_idle_pool_launches_for_a_repetition_that_the_step_waits_for(is_required):
+    simulated, shards, state = create_pool(), ShardSet.from_range(0, 1), MeshState(1, False, True)
+    assert sample_workers(simulated, TIMEOUT_S + 5, lambda _: state)[-1] == 0
+    tokens = engine.read_shards(simulated.step_id.step, shards)
+    simulated.pool.repeat_shards(simulated.step_id, shards, tokens, is_required)
+    sample_workers(simulated, TIMEOUT_S, lambda _: state)
+    assert bool(simulated.repetitions) == is_required
+
+
+def test_pool_that_had_no_shards_grows_within_the_step_that_gives_it_many():
+    simulated = create_warm_pool(12, workers=12)
+    simulated.start_step()
+    for _ in range(8):
+        simulated.pool.manager.launches.add_demand(0, 12)
+    assert simulated.pool.manager.launches.desired_count == 2
+    assert sample_workers(simulated, 3, lambda _: MeshState(1, False, True))[-1] == 12
+    simulated.finish_step()
 
 
 def test_lab_that_gets_no_shards_retries_rarely_unless_no_other_has_workers():

@@ -217,6 +217,10 @@ class HTCondor(BatchSystem):
         description = f"executable = /bin/true\nbatch_name = {name}\nhold = true\nqueue\n"
         self.run_command("condor_submit", "-", input=description)
 
+    def read_core_seconds(self):
+        output = self.run_command("condor_history", "-af", "RequestCpus * RemoteWallClockTime")
+        return sum(map(float, output.split()))
+
     def preempt_job(self):
         job_id = next(key for key, (_, is_running) in self.list_jobs().items() if is_running)
         self.run_command("condor_vacate_job", job_id)

@@ -18,7 +18,7 @@ MIN_AGGREGATED_WORKERS = 4
 """A pilot with at least this many workers also runs an aggregator."""
 _WALLTIME = re.compile(r"(?:(\d{1,3})-)?(\d{1,4}):([0-5]\d):([0-5]\d)", re.ASCII)
 _SUBMIT_OPTIONS = {
-    "slurm": re.compile(r"(?!-[aJMtW]|--(array|clusters?|job-name|time|wait|wrap)(=|$))[^\0]+"),
+    "slurm": re.compile(r"(?!-[aJMtW]|--(ar|j|wr)|--(clusters?|time|wait)(=|$))[^\0]+"),
     "htcondor": re.compile(
         r"(?!(queue|executable|arguments|batch_name|initialdir|allowed_job_duration)\b)"
         r"\+?[\w.]+ *=[^\0\r\n]*(?<![\\\s])",

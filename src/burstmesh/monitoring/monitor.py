@@ -262,6 +262,7 @@ class Monitor:
             node.replica.head.step,
             bool(is_blocked) or not node.contribution.can_compute,
             any(peer.pool.capacity.worker_count for peer in peers),
+            self._stall_timeout.estimate_step_s(),
         )
 
     def _get_state(self) -> RunState:

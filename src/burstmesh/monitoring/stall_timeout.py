@@ -31,7 +31,11 @@ class StallTimeout:
 
     def compute_timeout_s(self) -> float:
         """The first step can take any time."""
+        return compute_stall_timeout_s(
+            self.estimate_step_s() if self._latest_durations_s else math.inf
+        )
+
+    def estimate_step_s(self) -> float:
         # One long step may have been a stall, but two show that steps have become longer.
-        latest_s = min(self._latest_durations_s, default=math.inf)
-        typical_s = compute_typical_step_s(self._timed_durations_s) or 0.0
-        return compute_stall_timeout_s(max(typical_s, latest_s))
+        latest_s = min(self._latest_durations_s, default=0.0)
+        return max(compute_typical_step_s(self._timed_durations_s) or 0.0, latest_s)

@@ -9,6 +9,8 @@ from burstmesh.pool.context import PoolContext
 logger = logging.getLogger(__name__)
 
 _DEMAND_STEPS = 8
+_MIN_IDLE_STEPS = 3
+"""New workers get shards only after the open steps, so a shorter timeout would starve the lab."""
 _MAX_RETRY_FACTOR = 8
 """An idle pool launches again after at most this many idle timeouts, unless it is blocked."""
 
@@ -19,6 +21,8 @@ class MeshState(NamedTuple):
     """No worker of this lab could advance the run, as without a majority."""
     has_workers: bool
     """Whether any reachable lab has one."""
+    step_s: float = 0.0
+    """The usual duration of a step, if that is known."""
 
 
 class WorkerDemand:
@@ -49,10 +53,18 @@ class WorkerDemand:
         elif self._shard_counts:
             self._shard_counts.append(max(shard_count, *self._shard_counts))
 
-    def update_state(self, mesh: MeshState, has_shards: bool, has_workers: bool) -> bool:
-        """Call this about once a second. Return whether the idle timeout has restarted."""
+    def update_state(self, mesh: MeshState, shard_count: int, has_workers: bool) -> bool:
+        """Call this about once a second. Return whether the pilots' idle timeouts restart.
+
+        `shard_count` is the most that an open step waits for in this pool.
+        """
         now, timeout_s = self._context.runtime.get_time(), self._context.config.idle_timeout_s
-        is_used = self._has_new_shards or (has_shards and not mesh.is_blocked)
+        if self._shard_counts:
+            self._shard_counts[-1] = max(self._shard_counts[-1], shard_count)
+        extension_s = (
+            0.0 if mesh.is_blocked else max(0.0, _MIN_IDLE_STEPS * mesh.step_s - timeout_s)
+        )
+        is_used = self._has_new_shards or (shard_count > 0 and not mesh.is_blocked)
         self._has_new_shards, elapsed_s = False, now - self._timer_started_at
         if is_used:
             self._was_used, self._retry_factor = True, 1
@@ -71,8 +83,8 @@ class WorkerDemand:
                 logger.info("the pool requests workers again")
                 self._was_used = is_used
             self.is_idle, self._timer_started_at = False, now
-        elif not self.is_idle and elapsed_s > timeout_s:
+        elif not self.is_idle and elapsed_s > timeout_s + extension_s:
             logger.warning("the pool releases its workers after %.0f s without a shard", elapsed_s)
             self.is_idle, self._timer_started_at, self._idle_state = True, now, mesh
             self._retry_factor = min(2 * self._retry_factor, _MAX_RETRY_FACTOR)
-        return is_used or is_needed
+        return is_used or is_needed or (not self.is_idle and elapsed_s < extension_s)

@@ -251,13 +251,11 @@ class Pool:
     def update_demand(self, mesh: MeshState, max_workers: int) -> bool:
         """Release or launch workers, and return the result of `WorkerDemand.update_state`."""
         manager, launches = self.manager, self.manager.launches
-        has_shards, previous_count = (
-            any(s.scheduler.assignments for s in self.steps),
-            launches.desired_count,
-        )
+        shard_count = max(step.count_awaited_shards() for step in self.steps)
+        previous_count = launches.desired_count
         has_workers = any(not w.registration.is_aggregator for w in manager.ready)
         self.context.config = replace(self.context.config, workers=max_workers)
-        is_needed = launches.demand.update_state(mesh, has_shards, has_workers)
+        is_needed = launches.demand.update_state(mesh, shard_count, has_workers)
         if launches.desired_count != previous_count:
             launches.release_workers()
         if launches.demand.is_idle:

@@ -95,6 +95,10 @@ class PoolStep:
     def has_work(self) -> bool:
         return bool(self.scheduler.assignments or self.auditor.audits or self.requests.pending)
 
+    def count_awaited_shards(self) -> int:
+        ranges = [assignment.indices for assignment in self.scheduler.assignments]
+        return sum(map(len, [*ranges, *self.requests.pending.keys() & self.requests.required]))
+
     def assign_shards(
         self, shards: ShardSet, tokens: NDArray[np.int32], gradient_indices: Collection[int]
     ) -> None:

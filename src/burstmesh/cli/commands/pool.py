@@ -58,6 +58,6 @@ def change_pool(
         print(f"the pool of {config.name} {verb} up to {limit.max_workers} workers")
     if workers is not None and workers != limit.max_workers:
         raise InputError(
-            f"the pool has a size of {limit.max_workers}, not {workers}: a peer needs a restart "
-            "for more local workers than it has started with, and after a change of pool.workers"
+            f"the pool has a size of {limit.max_workers}, not {workers}: for more local workers, "
+            "raise pool.workers or --workers; restart the peer after any change of those"
         )

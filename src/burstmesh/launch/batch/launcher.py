@@ -14,7 +14,6 @@ from pathlib import Path
 import msgspec
 
 from burstmesh.config.launcher import LauncherConfig
-from burstmesh.durable_files import create_directories
 from burstmesh.errors import InputError
 from burstmesh.launch.batch.fleet import Job, JobFleet
 from burstmesh.launch.batch.pilot_job import PilotJobTemplate
@@ -53,7 +52,6 @@ class BatchLauncher:
         """`identity` differs between two peers that have one path on different machines."""
         self._runtime, self._config, self._issue_token = runtime, config, issue_token
         self._directory = peer_directory.resolve() / JOBS_DIRECTORY_NAME
-        create_directories(self._directory, 0o700)
         self._system = BATCH_SYSTEMS[config.kind](config, self._directory)
         self._prefix = f"burstmesh-{_hash_text(f'{identity} {self._directory}')}-"
         self._fleet = JobFleet(config.walltime_s)
@@ -158,6 +156,7 @@ class BatchLauncher:
             for request in requests:
                 with self._lock:
                     if not self._is_closed:
+                        self._directory.mkdir(0o700, exist_ok=True)
                         self._system.submit_job(request)
                 names.append(request.name)
         except (InputError, OSError) as error:

@@ -1,6 +1,6 @@
 """The commands of Slurm and HTCondor. Every method blocks, and raises InputError.
 
-The clients run in the directory of the jobs' files, so no path enters a syntax that expands it.
+condor_submit runs in the directory of the jobs' files, so no path enters a syntax that expands it.
 """
 
 import math
@@ -52,12 +52,12 @@ class BatchSystem(ABC):
     @abstractmethod
     def cancel_jobs(self, job_ids: Sequence[str]) -> None: ...
 
-    def _run_command(self, *command: str, input_text: str = "") -> str:
+    def _run_command(self, *command: str, input_text: str = "", cwd: Path = Path("/")) -> str:
         try:
             result = subprocess.run(
                 command,
                 input=input_text,
-                cwd=self._directory,
+                cwd=cwd,
                 env=self._environment,
                 capture_output=True,
                 errors="surrogateescape",
@@ -81,15 +81,15 @@ class Slurm(BatchSystem):
         """With --output, a job would fail on a node that lacks the peer's directory."""
         log_path = shlex.quote(str(self._directory / f"{request.name}.log"))
         redirection = f"{{ true >>{log_path}; }} 2>/dev/null && exec >>{log_path} 2>&1"
+        user_options = self._config.submit_options
+        if not any(option.startswith("--mem-per-") for option in user_options):
+            options += (f"--mem={request.memory_mib}M",)  # sbatch refuses both together.
         return self._run_command(
-            "sbatch",
+            *("sbatch", *options, f"--job-name={request.name}"),
             *("--nodes=1", "--ntasks=1", f"--cpus-per-task={request.cpu_count}"),
-            *(f"--mem={request.memory_mib}M", "--chdir=/", "--output=/dev/null"),
-            *("--no-requeue", "--propagate=NONE"),
-            *self._config.submit_options,
-            f"--job-name={request.name}",
+            *("--chdir=/", "--output=/dev/null", "--no-requeue", "--propagate=NONE"),
             f"--time={math.ceil(self._config.walltime_s / 60)}",
-            *options,
+            *user_options,  # Last, so that one without its value consumes no other.
             input_text=f"#!/bin/sh\n{redirection}\n{request.script}",
         )
 
@@ -151,7 +151,9 @@ class HTCondor(BatchSystem):
             f"allowed_job_duration = {self._config.walltime_s}",
             "queue\n",
         ]
-        return self._run_command("condor_submit", *options, "-", input_text="\n".join(commands))
+        return self._run_command(
+            "condor_submit", *options, "-", input_text="\n".join(commands), cwd=self._directory
+        )
 
     def check_request(self, request: JobRequest) -> str | None:
         self.submit_job(request, "-dry-run", "job.ad")

@@ -26,7 +26,7 @@ class RepetitionRequests:
     ) -> None:
         self.pending: dict[range, list[RepetitionJob]] = {}
         """Each range is divided into tasks that fit this pool's memory plan."""
-        self._required: set[range] = set()
+        self.required: set[range] = set()
         self._context = context
         self._runner = runner
         self._deliveries = deliveries
@@ -49,10 +49,10 @@ class RepetitionRequests:
         ]
         self.pending.setdefault(indices, jobs)
         if is_required:
-            self._required.add(indices)
+            self.required.add(indices)
 
     def start_repetitions(self, idle: list[Worker], is_awaited: bool) -> None:
-        due = (jobs for key, jobs in self.pending.items() if (key in self._required) == is_awaited)
+        due = (jobs for key, jobs in self.pending.items() if (key in self.required) == is_awaited)
         for job in [job for jobs in due for job in jobs]:
             self._runner.start_next_attempt(job, idle, is_awaited)
 
