@@ -116,7 +116,9 @@ class RoleBuilder:
                 self._context, task.indices, addresses, attempt.lineage_id
             )
         for address in self._list_addresses(attempt.worker, task.checkpoint_holders):
-            checkpoint = build_checkpoint_spec(self._context, self._topology, attempt, address)
+            checkpoint = build_checkpoint_spec(
+                self._context, self._topology, self._estimator, attempt, address
+            )
         if total := task.total:
             source = self._build_addend(attempt, total)
         else:

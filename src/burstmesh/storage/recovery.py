@@ -48,6 +48,7 @@ def recover_store(
     member_count: int | None,
     keep_interval_steps: int | None = None,
     load_cached_state: LoadCachedState = lambda verify_state: None,
+    keep_last: int | None = None,
 ) -> tuple[Store, RestoredState]:
     """Claim `directory`, make all that it reads as durable, and restore its latest state.
 
@@ -64,6 +65,7 @@ def recover_store(
             keep_interval_steps,
             identity.fork_id,
             identity.founding_step,
+            keep_last,
         )
 
     try:
@@ -277,12 +279,12 @@ def _find_last_loggable_step(
 def _complete_snapshots(store: Store) -> None:
     """Give each snapshot of the logged history its marker and its copy of the log entry."""
     snapshots = store.snapshots
+    snapshot_steps = snapshots.list_steps()
     for step in snapshots.list_all_steps():
         if not (header := store.read_snapshot_header(step)):
             continue
-        is_marked = snapshots.is_marked_verified(step, header.checksum)
         try:
-            if step in snapshots.list_steps() and not is_marked:
+            if step in snapshot_steps and not snapshots.is_marked_verified(step, header.checksum):
                 snapshots.mark_verified(step, header.checksum)
             snapshots.restore_log_entry(step)
         except (WriteError, InputError) as error:  # Its owner may have made it read-only.

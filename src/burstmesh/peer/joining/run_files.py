@@ -9,11 +9,10 @@ from msgspec.structs import replace
 from burstmesh.config.corpus_root import find_corpus_root
 from burstmesh.config.loader import format_run_config, load_run_config
 from burstmesh.config.model_code import MODEL_CODE_DIRECTORY_NAME
-from burstmesh.config.peer import StorageConfig, load_peer_config, load_peer_run_config
+from burstmesh.config.peer import load_peer_config, load_peer_run_config
 from burstmesh.config.pretrained import list_model_files, select_export_files
 from burstmesh.data.added_manifests import MANIFEST_PATTERN
-from burstmesh.directory.amendments import read_committed_amendments
-from burstmesh.directory.approval_files import load_amendment_approval
+from burstmesh.directory.amendments import find_amendment_approval, read_committed_amendments
 from burstmesh.directory.invitations import accepts_founders
 from burstmesh.directory.relocation import (
     INIT_FROM_DIRECTORY_NAME,
@@ -91,14 +90,14 @@ def collect_run_files(
         if not os.access(path, os.R_OK):
             raise InputError(f"a joining lab needs {path}, which is missing or unreadable")
     committed = read_committed_amendments(peer_directory)
-    approval = None if committed.step else load_amendment_approval(peer_directory)
-    approved = approval.amendments if approval and not approval.is_withdrawn else ()
+    approval = None if committed.step else find_amendment_approval(peer_directory)
+    approved = (approval and approval.amendments) or ()
     run = replace(
         run,
         model=replace(run.model, init_from=init_from),
         data=replace(run.data, manifest=None, tokenizer=tokenizer),
         amendments=committed.amendments or approved,
     )
-    storage = StorageConfig(keep_interval_steps=config.storage.keep_interval_steps)
+    storage = replace(config.storage, snapshot_interval_steps=None)
     run_text = ("" if is_checked else UNCHECKED_BASE_COMMENT) + format_run_config(run)
     return RunOffer(run_text, approved, config.relays, storage, sorted(paths)), paths
