@@ -65,6 +65,12 @@ STOPPED_HOSTS = {"useful_core_seconds": 15}
         ({"a": BUSY_HOSTS, "c": {"core_seconds": 5, "useful_core_seconds": 0}}, "hosts", "a's"),
         ({"c": STOPPED_HOSTS | {"useful_core_seconds": 0, "uplink_seconds": 9}}, "WAN", "c's up"),
         ({"a": BUSY_HOSTS, "c": {"peer_paused_share": 0.4}}, "peer CPU", "c's peer, unresponsive"),
+        (
+            {"a": BUSY_HOSTS, "b": BUSY_HOSTS, "c": SLOW_VOTER | {"useful_core_seconds": 0}},
+            "hosts",
+            "hosts, 90% busy",
+        ),
+        ({"c": {"core_seconds": 800}}, "latency", "nothing is over 40% busy"),
         ({"c": SLOW_VOTER}, "latency", "nothing is over 40% busy"),
         ({"b": SLOW_VOTER, "c": SLOW_VOTER}, "WAN", "downlink, 100%"),
     ],

@@ -113,7 +113,7 @@ def _describe_underused_lab(labs: dict[str, LabLoad]) -> str | None:
     """
     shares = {n: load.busy_shares["hosts"] for n, load in labs.items() if load.core_count}
     busy_core_count = sum(share * labs[name].core_count for name, share in shares.items())
-    if len(shares) < 2 or not busy_core_count:
+    if len(shares) < 2 or statistics.median_high(shares.values()) < 0.5:  # Cores are not scarce.
         return None
     median = statistics.median(shares.values())
     lost_core_count, name = max(((median - s) * labs[n].core_count, n) for n, s in shares.items())
@@ -134,7 +134,8 @@ def _find_limit(
     if paused_share >= MIN_LOSS_SHARE:
         return "peer CPU", f"{paused_name}'s peer, unresponsive for {paused_share:.0%} of the time"
     is_saturated = share >= SATURATED_SHARE
-    if (resource == "hosts" or not is_saturated) and (reason := _describe_underused_lab(labs)):
+    reason = _describe_underused_lab({n: labs[n] for n in contributors})
+    if reason and (resource == "hosts" or not is_saturated):
         return "hosts", reason
     if is_saturated:
         subject = f"{labs[name].peer_thread} thread" if resource == "peer" else resource
