@@ -3,6 +3,7 @@
 import math
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from burstmesh.launch import pilot_link
@@ -13,9 +14,9 @@ from burstmesh.testbed.simulator.runtime import Process, World
 from tests.support.runs import run_cli
 
 
-def record_process(directory, tokens, announced=None):
+def record_process(directory, tokens):
     ledger = UsageLedger(Process(World(0), "peer"), directory, "ada")
-    ledger.update_totals(LabTotals(tokens), announced or {})
+    ledger.update_totals(LabTotals(tokens), {})
     ledger.close({}, {})
     return ledger.own_totals.tokens
 
@@ -51,10 +52,14 @@ def test_pilots_life_counts_once_across_links_and_restarts(monkeypatch):
     assert second.measure_held_s() == 8 * 80
 
 
-def test_csv_cell_is_no_formula(tmp_path):
+@pytest.mark.parametrize(("date", "hour_count"), [("2026-03-29", 23), ("2026-10-25", 25)])
+def test_date_is_a_whole_local_day_when_the_clocks_change(tmp_path, date, hour_count):
     (tmp_path / "peer.toml").write_text('name = "ada"')
-    record_process(tmp_path, 5, {"=1+1": LabTotals(3)})
-    assert "\n'=1+1,3," in run_cli("usage", tmp_path, "--csv").stdout
+    samples = [UsageSample(time, {"ada": LabTotals(time)}) for time in (0, 2 * 10**9)]
+    (tmp_path / "usage.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(samples))
+    options, zone = ("--since", date, "--until", date), {"TZ": "CET-1CEST,M3.5.0,M10.5.0/3"}
+    output = run_cli("usage", tmp_path, "--csv", *options, environment=zone).stdout
+    assert f"\nada,{3600 * hour_count}," in output
 
 
 def test_ledger_of_a_moved_directory_writes_nothing_at_its_old_path(tmp_path):

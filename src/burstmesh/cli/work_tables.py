@@ -37,7 +37,7 @@ def format_work_table(steps: Sequence[StepMetrics]) -> str:
                 *(f"{shares[use]:.1%}" if shares else "-" for use in CORE_USES),
             ]
         )
-    return _format_table(f"Work in the {len(steps):,} steps that this peer saw:", rows, 1)
+    return format_table(f"Work in the {len(steps):,} steps that this peer saw:", rows, 1)
 
 
 def format_latency(pace: Pace) -> str:
@@ -57,7 +57,7 @@ def format_pace_table(pace: Pace) -> str:
         f"Steps {pace.first_step:,} to {pace.last_step:,} took {pace.step_s:.2f} s each, "
         f"and {format_latency(pace)}",
         f"The pace is set by {pace.limit}: {_escape_text(pace.reason)}",
-        _format_table("The share of that time for which each resource was busy:", rows, 2),
+        format_table("The share of that time for which each resource was busy:", rows, 2),
     ]
     return "\n".join(lines)
 
@@ -76,7 +76,7 @@ def format_delay_tables(last_pools: Collection[LastPool]) -> str:
         ("What ended the latest steps last:", [[*header, "Step", "Delay, s"], *step_rows]),
         ("The longest delays in all steps:", [[*header, "Steps", "Delay, s"], *total_rows]),
     ]
-    return "\n".join(_format_table(title, rows, len(header)) for title, rows in tables)
+    return "\n".join(format_table(title, rows, len(header)) for title, rows in tables)
 
 
 def _escape_text(text: str) -> str:
@@ -84,7 +84,7 @@ def _escape_text(text: str) -> str:
     return text if text.isprintable() else ascii(text)
 
 
-def _format_table(title: str, rows: list[list[str]], text_column_count: int) -> str:
+def format_table(title: str, rows: list[list[str]], text_column_count: int) -> str:
     rows = [list(map(_escape_text, row)) for row in rows]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     lines = [

@@ -1,7 +1,6 @@
 """Checks that launched workers can start, and can reach the peer."""
 
 import os
-import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -32,9 +31,6 @@ def check_launcher(
         text = f"{PASS_VARIABLE} passes on SLURM_JOB_ID, so srun starts steps of the peer's own job"
         yield Finding("warning", "launcher", text)
     if system_type := BATCH_SYSTEMS.get(launcher.kind):
-        if missing := [program for program in system_type.programs if not shutil.which(program)]:
-            yield Finding("error", "launcher", f"PATH has no {', '.join(missing)}")
-            return
         template = PilotJobTemplate(launcher, address, config.pool.idle_timeout_s, plan)
         worker_count = max(1, min(launcher.workers_per_job, config.pool.workers))
         request = template.create_request("burstmesh-doctor", worker_count, "")

@@ -47,11 +47,8 @@ class UsageLedger:
         self._runtime, self._directory, self._name = runtime, directory, name
         self._directory_status = directory.stat()
         self._initial = self.labs[name]
-        self._started_at, self._saved_at, self._appended_at = (
-            runtime.get_time(),
-            -SAVE_INTERVAL_S,
-            0.0,
-        )
+        self._started_at = runtime.get_time()
+        self._saved_at, self._appended_at = -SAVE_INTERVAL_S, 0.0
         self._is_saving = self._is_closed = self._has_failed = False
         self._lock = threading.Lock()
 

@@ -15,11 +15,7 @@ from burstmesh.pool.usage import LabTotals, PoolUsage, UsageMeter
 
 class UsageRecorder:
     def __init__(
-        self,
-        ledger: UsageLedger,
-        meter: UsageMeter,
-        pilots: PilotServer,
-        network: MemberNetwork,
+        self, ledger: UsageLedger, meter: UsageMeter, pilots: PilotServer, network: MemberNetwork
     ) -> None:
         self.ledger, self.core_ledger = ledger, CoreLedger(ledger.restored.unlogged)
         self._token_count = 0

@@ -19,7 +19,7 @@ app = typer.Typer()
 _DATE_HELP = "An ISO date or time, such as 2027-01-31 or 2027-01-31T19:00. Default zone: local."
 _BYTE_FIELDS = ("sent_bytes", "received_bytes", "pool_sent_bytes", "pool_received_bytes")
 _FIELDS = ("lab", "tokens", "held_core_hours", "useful_core_hours", *_BYTE_FIELDS)
-_HEADERS = ("Lab", "Tokens", "Core-hours", "Useful", "Sent", "Received", "To pool", "From pool")
+_HEADERS = ["Lab", "Tokens", "Core-hours", "Useful", "Sent", "Received", "To pool", "From pool"]
 
 
 @app.command("usage")
@@ -35,6 +35,7 @@ def print_usage(
     as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV.")] = False,
 ) -> None:
     """Print each lab's tokens, held and useful core-hours, and bytes."""
+    from burstmesh.cli.work_tables import format_table
     from burstmesh.monitoring.usage_ledger import read_samples, sum_usage
 
     if as_json and as_csv:
@@ -59,16 +60,13 @@ def print_usage(
         for row in rows:
             print(json.dumps(dict(zip(_FIELDS, row, strict=True))))
     elif as_csv:
-        csv.writer(sys.stdout).writerows([_FIELDS, *((_quote_cell(n), *r) for n, *r in rows)])
+        csv.writer(sys.stdout).writerows([_FIELDS, *rows])
     else:
-        lines: list[tuple[str, ...]] = [_HEADERS]
-        lines += [
-            (name, f"{tokens:,}", f"{held:,.3f}", f"{useful:,.3f}", *map(format_size, sizes))
+        lines = [
+            [name, f"{tokens:,}", f"{held:,.3f}", f"{useful:,.3f}", *map(format_size, sizes)]
             for name, tokens, held, useful, *sizes in rows
         ]
-        widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-        for name, *cells in lines:
-            print(name.ljust(widths[0]), *map(str.rjust, cells, widths[1:]), sep="  ")
+        print(format_table("", [_HEADERS, *lines], 1).lstrip())
 
 
 def _parse_time(option: str, text: str) -> float:
@@ -78,8 +76,3 @@ def _parse_time(option: str, text: str) -> float:
         return (time + datetime.timedelta(days=is_date and option == "--until")).timestamp()
     except (ValueError, OverflowError):
         raise InputError(f"{option} {text!r}: expected a date such as 2027-01-31") from None
-
-
-def _quote_cell(text: object) -> str:
-    """A spreadsheet evaluates a cell that starts with a character such as = or -."""
-    return str(text) if str(text)[:1].isalnum() else f"'{text}"

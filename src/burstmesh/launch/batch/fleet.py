@@ -51,9 +51,6 @@ class JobFleet:
         self._backoff_s = 0.0
         self._failed_at = -math.inf
 
-    def handle_submission(self, name: str, now: float) -> None:
-        self.unproven[name] = now
-
     def handle_ready(self, worker_counts: Mapping[str, int], now: float) -> None:
         """`worker_counts` has the ready workers of each job that has any."""
         self._ready_counts = {

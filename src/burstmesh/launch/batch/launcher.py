@@ -167,8 +167,7 @@ class BatchLauncher:
         (names, error), now = result, self._runtime.get_time()
         if error:
             self._fleet.handle_failure(error, now)
-        for name in names:
-            self._fleet.handle_submission(name, now)
+        self._fleet.unproven |= dict.fromkeys(names, now)
         self._schedule_poll(has_changed or bool(names))
 
     def _handle_list_error(self, error: Exception) -> None:

@@ -11,7 +11,7 @@ import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from pathlib import Path
-from typing import ClassVar, NamedTuple
+from typing import NamedTuple
 
 from burstmesh.config.launcher import LauncherConfig
 from burstmesh.errors import InputError
@@ -30,8 +30,6 @@ class JobRequest(NamedTuple):
 
 
 class BatchSystem(ABC):
-    programs: ClassVar[tuple[str, ...]]
-
     def __init__(self, config: LauncherConfig, directory: Path) -> None:
         self.timeout_s = COMMAND_TIMEOUT_S
         self._config, self._directory = config, directory
@@ -74,7 +72,6 @@ class BatchSystem(ABC):
 
 
 class Slurm(BatchSystem):
-    programs = ("sbatch", "squeue", "scancel")
     _QUEUED_STATES = ("PENDING", "CONFIGURING", "SUSPENDED", "STOPPED", "REQUEUED")
 
     def submit_job(self, request: JobRequest, *options: str) -> str:
@@ -124,7 +121,6 @@ class Slurm(BatchSystem):
 
 
 class HTCondor(BatchSystem):
-    programs = ("condor_submit", "condor_q", "condor_rm", "condor_status")
     _REMOVED, _COMPLETED, _HELD = "3", "4", "5"
     _USER_HOLD_CODE = "1"
 
