@@ -407,4 +407,5 @@ A model that had not written [these changes](batch-launchers.md) compared them w
 |---|---|---|
 | `test_only_a_lasting_lack_of_expected_workers_counts` | The exemption of a lab that only votes moved to the monitor | Looser: no test checked that exemption. `test_lab_that_only_votes_lacks_no_workers` does now, with real peers |
 | `test_peer_tells_its_pilots_only_of_a_pause`, `test_credential_file_is_renewed_only_with_the_members_copy`, test_service_examples.py | Further mocks, and a variable that Slurm sets | As strict: no assertion changed |
-| `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy, and these steps take about 0.1 s |
+| `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy: 6 of 600 samples around three restarts were not, all for that reason |
+| `test_csv_cell_is_no_formula` | Deleted with the quoting | A member's name starts with a letter or a digit, which `check_member_name` enforces |
