@@ -407,3 +407,13 @@ A model that had not written [the data path](peer-data-path.md) or the token sup
 |---|---|---|
 | `test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab` | It waits until both labs compute real assignments of one step | Same assertions. New jobs had moved the simulator's random stalls: one delayed a lab by 0.84 s, which left it a probe for one step, as designed. It passes with 30 seeds |
 | `test_a_lab_that_restarts_once_a_step_does_not_stop_the_majority` | A restarted process must deliver sums before the 12 restarts, instead of at a random one of them | Same limits. A lab that needs its whole uptime to catch up delivered in 0 to 7 of 12 restarts, by the seed; the majority's progress never failed |
+## Tests that changed with the batch launchers and a lab's limits
+
+A model that had not written [these changes](batch-launchers.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_only_a_lasting_lack_of_expected_workers_counts` | The exemption of a lab that only votes moved to the monitor | Looser: no test checked that exemption. `test_lab_that_only_votes_lacks_no_workers` does now, with real peers |
+| `test_peer_tells_its_pilots_only_of_a_pause`, `test_credential_file_is_renewed_only_with_the_members_copy`, test_service_examples.py | Further mocks, and a variable that Slurm sets | As strict: no assertion changed |
+| `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy: 6 of 600 samples around three restarts were not, all for that reason |
+| `test_csv_cell_is_no_formula` | Deleted with the quoting | A member's name starts with a letter or a digit, which `check_member_name` enforces |
