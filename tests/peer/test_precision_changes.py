@@ -96,6 +96,23 @@ def test_only_a_model_from_scratch_has_7_bits_in_the_forward_pass(tmp_path):
     assert list_checksums(mesh.peers[0].directory) == list_checksums(tmp_path / "tuned-7/reference")
 
 
+@pytest.mark.parametrize(("version", "expected_status"), [(6, 0), (7, 2)])
+def test_init_from_with_equal_weights_cannot_change_the_forward_bits(
+    tmp_path, version, expected_status
+):
+    amendments = [{"from_step": 3, "precision": "int8"}]
+    settings = {"numerics_version": version, "amendments": amendments}
+    expected = train_reference(tmp_path / "whole", **settings)
+    run, directory = create_run(tmp_path, **settings), tmp_path / "reference"
+    run_reference(run, directory, 1, 0)
+    run_cli("export", directory, "--output", tmp_path / "base")
+    run_reference(run, directory, 1, 2)
+    run_path = write_run(tmp_path, model={"init_from": str(tmp_path / "base")}, **settings)
+    result = run_cli("reference", run_path, "--dir", directory, expected_status=expected_status)
+    assert ("model.init_from" in result.stderr) == bool(expected_status)
+    assert list_checksums(directory) == (expected[:2] if expected_status else expected)
+
+
 def test_fork_retreats_to_mixed(tmp_path):
     run_path = write_run(tmp_path, precision="int8", steps=3)
     run_cli("fork", write_reference(run_path), "--step", 3, "--dir", tmp_path / "fork")

@@ -377,7 +377,11 @@ def load_resumed_run(source: Path, path: Path) -> RunConfig:
 
 def _get_identity_fields(run: RunConfig, corpus: Corpus, weights_hash: str) -> dict[str, str]:
     digests = {"corpus": corpus.digest.hex(), "initial_weights": weights_hash}
-    return get_config_fields(run) | digests | get_factory_fields(run)
+    fields = get_config_fields(run) | digests | get_factory_fields(run)
+    has_7_bits = run.numerics_version >= 7 and run.model.engine == "native"
+    if has_7_bits and run.precision != "full" and run.model.init_from:
+        fields["model.init_from"] = '"set"'  # It selects the bits of int8's forward products.
+    return fields
 
 
 def _hash_initial_weights(
