@@ -398,3 +398,13 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
+
+## Tests that changed with int8 Muon and 7-bit products
+
+A model that had not written [these changes](seven-bit-products.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_cached_operands_do_not_change_sums` | The replacement of `multiply` also receives plain operands | As strict. A temporary assertion showed that cached operands still reach it, in both precisions |
+| test_muon.py, test_gradient_delay.py | A parameter for `muon_precision`, and cases with an amendment | Stricter: each earlier case remains, with its expected values |
+| test_numerics_versions.py | A new run has version 7 | As strict |
