@@ -421,6 +421,15 @@ A model that had not written [this design](decisions-in-the-log.md) compared the
 
 No test runs the program of c352daf4. On real processes, its running mesh upgraded by its own `upgrade`, and labs that migrated at different times kept their revocations, members,
 amendments and fork, with the reference's checksums. So did a first start that was killed, or got ENOSPC, at each rename, unlink and sync of the migration.
+## Tests that changed with int8 Muon and 7-bit products
+
+A model that had not written [these changes](seven-bit-products.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_cached_operands_do_not_change_sums` | The replacement of `multiply` also receives plain operands | As strict. A temporary assertion showed that cached operands still reach it, in both precisions |
+| test_muon.py, test_gradient_delay.py | A parameter for `muon_precision`, and cases with an amendment | Stricter: each earlier case remains, with its expected values |
+| test_numerics_versions.py | A new run has version 7 | As strict |
 ## Tests that changed with the data path and the token supply
 
 A model that had not written [the data path](peer-data-path.md) or the token supply checked these. It wrote the first two changes itself.
