@@ -399,6 +399,37 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
 
+## Tests that changed with the decision log
+
+A model that had not written [this design](decisions-in-the-log.md) compared them with commit c352daf4. Tests of the ledger, the token markers and the copies in `/dev/shm` went with those mechanisms.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_members_add_approves_no_key_of_a_restored_invitation` | Deleted | The promise was broken: the log accepted the dropped key. It now refuses that approval, and the test is back |
+| `test_lab_with_a_new_key_gets_the_exclusions_of_its_earlier_key` | Deleted | The promise held, but had no test. Its successor also found that a new key inherited the earlier key's tokens, which is fixed |
+| `test_restore_makes_no_dropped_key_a_founder`, deleted; `test_founders_have_no_withdrawn_key` without restores | A founding has no log | Weaker, since the product is. It is an expected failure and a known issue, not a limit: c352daf4 covered it |
+| `test_approver_that_cannot_upgrade_does_not_count`, deleted; `test_program_that_was_deleted_after_its_last_check_does_not_count`, inverted | A broken program counts | Weaker, since the product is. It is an expected failure and a known issue |
+| `test_lone_member_has_a_copy_in_shared_memory`, and the lone member's restored exclusion and upgrade | Deleted | Weaker without a reboot. That is the design's limit, a restore of every copy, and the guarantees state it |
+| `test_amendment_that_is_withdrawn_during_a_step_does_not_commit` | The withdrawal is too late, and a majority revokes the list | Another promise, by design. The final assertion is the same |
+| test_stored_approvals.py, test_stored_format_5.py | Pending approvals lapse | By design, with an upgrade step. The checksums are the same |
+| `test_simulator_finds_the_bug` | Two directed tests replace a sweep of seeds | They show that the checker notices both bugs, with a control. Nothing now shows that random scenarios reach them |
+| test_root_commands.py | One test replaces nine | As strict: the others concerned the owner's files in `/dev/shm` |
+| `test_early_labs_neither_await_nor_admit_a_key_that_a_late_lab_knows_as_dropped` | Two dropped keys may link to each other | Slightly looser. Neither is ready, or reaches a remaining member |
+| test_damaged_log_amendments.py, test_lone_repair.py | They also delete `log-tail` | As strict: that file now holds entries, so the damage is greater and the assertions are the same |
+| `test_withdrawal_takes_back_a_change_of_members_that_approve_joined` | It assumed the order of two labs' entries, and failed under load | It now names the change and both approvers |
+| `upgrade --withdraw` | No test had a peer without a majority | It reported a withdrawal that then failed. It now waits for the log, and has a test |
+
+No test runs the program of c352daf4. On real processes, its running mesh upgraded by its own `upgrade`, and labs that migrated at different times kept their revocations, members,
+amendments and fork, with the reference's checksums. So did a first start that was killed, or got ENOSPC, at each rename, unlink and sync of the migration.
+## Tests that changed with int8 Muon and 7-bit products
+
+A model that had not written [these changes](seven-bit-products.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_cached_operands_do_not_change_sums` | The replacement of `multiply` also receives plain operands | As strict. A temporary assertion showed that cached operands still reach it, in both precisions |
+| test_muon.py, test_gradient_delay.py | A parameter for `muon_precision`, and cases with an amendment | Stricter: each earlier case remains, with its expected values |
+| test_numerics_versions.py | A new run has version 7 | As strict |
 ## Tests that changed with the data path and the token supply
 
 A model that had not written [the data path](peer-data-path.md) or the token supply checked these. It wrote the first two changes itself.
@@ -416,3 +447,13 @@ A model that had not written [the data path](peer-data-path.md) or the token sup
 | `test_equal_labs_get_equal_work_unless_fewer_sums_shorten_the_step` | Five of 24 cases expect resting pools | By design. Those must gain 10% in the model and keep equal shares of shards; their chunk shares are no longer checked |
 | The ports to the token supply in test_divergence.py, test_streaming.py, test_unhashed_inputs.py and test_planted_bugs.py | The same faults at the new attributes | As strict. The first also hides the other copies, which would now end the outage |
 | test_remote_files.py, three cache tests | Deleted with their caches | The promises keep tests: reads of moved shards and changed rows in test_shared_tokens.py, and a changed row before its use in test_unhashed_inputs.py. A row's hash covers its loss weight |
+## Tests that changed with the batch launchers and a lab's limits
+
+A model that had not written [these changes](batch-launchers.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_only_a_lasting_lack_of_expected_workers_counts` | The exemption of a lab that only votes moved to the monitor | Looser: no test checked that exemption. `test_lab_that_only_votes_lacks_no_workers` does now, with real peers |
+| `test_peer_tells_its_pilots_only_of_a_pause`, `test_credential_file_is_renewed_only_with_the_members_copy`, test_service_examples.py | Further mocks, and a variable that Slurm sets | As strict: no assertion changed |
+| `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy: 6 of 600 samples around three restarts were not, all for that reason |
+| `test_csv_cell_is_no_formula` | Deleted with the quoting | A member's name starts with a letter or a digit, which `check_member_name` enforces |
