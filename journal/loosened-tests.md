@@ -447,6 +447,9 @@ A model that had not written [the data path](peer-data-path.md) or the token sup
 | `test_equal_labs_get_equal_work_unless_fewer_sums_shorten_the_step` | Five of 24 cases expect resting pools | By design. Those must gain 10% in the model and keep equal shares of shards; their chunk shares are no longer checked |
 | The ports to the token supply in test_divergence.py, test_streaming.py, test_unhashed_inputs.py and test_planted_bugs.py | The same faults at the new attributes | As strict. The first also hides the other copies, which would now end the outage |
 | test_remote_files.py, three cache tests | Deleted with their caches | The promises keep tests: reads of moved shards and changed rows in test_shared_tokens.py, and a changed row before its use in test_unhashed_inputs.py. A row's hash covers its loss weight |
+| `test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once[slowed]`, changed by the checker | No job stalls while the aggregator is slowed | Same assertions. With 1 of 124 seeds, a job that was both stalled and slowed took 19 s, so the fault outlasted the step and the pool rightly moved the role again |
+| `test_a_lab_whose_latency_only_delays_the_steps_gets_no_work_until_that_ends` | Shards in four of the last five steps, instead of in the last | As strict: the lab must return four steps sooner. A simulated stall of 1.05 s in its pass preceded the one step without shards |
+| `test_a_labs_only_host_does_not_confirm_its_gross_error_while_another_lab_pauses` | Replacements pause until the same time, instead of for a random launch delay | As strict: with `OTHER_LAB_TIMEOUT_S` at 6 s, both one-host cases violate P2 |
 ## Tests that changed with the batch launchers and a lab's limits
 
 A model that had not written [these changes](batch-launchers.md) compared them with commit c352daf4.

@@ -259,7 +259,7 @@ def test_only_a_few_workers_on_the_host_of_the_peer_send_directly(
 
 
 @pytest.mark.parametrize("fault", ["killed", "slowed"])
-def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault):
+def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault, monkeypatch):
     settings = {"workers": 32, "profile": HOSTS, "peer_megabits_per_s": 1000}
     simulated = create_warm_pool(24, 3, megabits_per_s=10_000, **settings)
     host, record = next(iter(simulated.pool.step.topology.aggregators.items()))
@@ -278,9 +278,14 @@ def test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once(fault
     simulated.start_step()
     generation = simulated.pool.context.generation
     simulated.wait_until(lambda: all(s.generation == generation and s.buffers for s in stores))
-    simulated.apply_fault(aggregator, fault)
-    simulated.wait_until(lambda: simulated.pool.step.topology.aggregators[host] is not record, 0.6)
-    simulated.finish_step()
+    with monkeypatch.context() as patch:
+        if fault == "slowed":  # A job that is both stalled and slowed would outlast the next step.
+            patch.setattr(simulated.world, "job_stall_probability", 0)
+        simulated.apply_fault(aggregator, fault)
+        simulated.wait_until(
+            lambda: simulated.pool.step.topology.aggregators[host] is not record, 0.6
+        )
+        simulated.finish_step()
     assert all(len(set(store.mapped_segments.values())) == 2 for store in stores)
     assert any(store.get_kept_location() for store in stores)
     [location] = {store.get_shared_location() for store in stores}
