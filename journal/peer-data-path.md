@@ -195,3 +195,5 @@ The two sides ran minutes apart. The first decoder took twice as long, until its
   sizes, each repeated on five optimized x86 builds; and 990,000 truncated, extended or corrupt inputs. None failed. ARM and AMX were not run.
 - A Huffman block's 8 bytes of padding are not checked, and change no value. A corrupt coding can decode, so the sum's checksum or the chunk's hash rejects it.
 - **Batched updates** from 32 members on occur only in starts, elections and fences: a simulated mesh has none in its steps.
+  With 32 real peers of a tiny model on six cores of a loaded machine, alternately with and without them, a step took 0.32, 0.34 and 0.31 s against 0.34, 0.31
+  and 0.30 s. The start took 136, 134 and 124 CPU-s against 125, 124 and 110. So they gain nothing at that size; a larger mesh was not measured.
