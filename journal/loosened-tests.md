@@ -460,3 +460,11 @@ A model that had not written [these changes](batch-launchers.md) compared them w
 | `test_peer_tells_its_pilots_only_of_a_pause`, `test_credential_file_is_renewed_only_with_the_members_copy`, test_service_examples.py | Further mocks, and a variable that Slurm sets | As strict: no assertion changed |
 | `assert_only_votes` of test_limits.py | Waits for `is_healthy` instead of sampling it | As strict. A follower that is two steps behind is not healthy: 6 of 600 samples around three restarts were not, all for that reason |
 | `test_csv_cell_is_no_formula` | Deleted with the quoting | A member's name starts with a letter or a digit, which `check_member_name` enforces |
+
+## Second reading of three preconditions
+
+| Test | Verdict of a model that had not written the change, from its diff |
+|---|---|
+| `test_a_lab_with_a_failure_takes_the_late_shards_of_another_lab` | As strict: only the moment of the fault is more specific |
+| `test_a_lab_that_restarts_once_a_step_does_not_stop_the_majority` | As strict for the majority's progress. It no longer shows a delivery during the series of restarts, but one before it |
+| `test_a_new_aggregator_continues_with_deltas_and_its_host_verifies_once` | As strict in its assertions. The slowed case has no random job stalls during that one step |

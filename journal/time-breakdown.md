@@ -133,3 +133,55 @@ a step, and the kernel and the tunnel 12 to 16 more. On one 4-core peer, Muon's 
 
 **Questions for separate machines:** does one host a lab reach 2.3 times c352daf4 on the same machines at 1 Gbit/s? Does pacing remove BBR's repeated segments at 200 Mbit/s, and
 do fewer contributors shorten that step? How many steps does a killed peer's lab miss?
+
+All rows ran on the same 32 machines, in this order, under the standard faults. Rows with equal seeds have equal fault schedules. All peers, and all runs of one source, have equal checksums
+at each step; no reference ran. The new source has numerics 7 and the int8 Muon, whose [cost in tokens](convergence.md) is not deducted.
+
+| Source, links | Seed | Step 1, s | Measured steps, s | Mean | Against c352daf4 | Useful | Peers that lost over 2 cores to the hypervisor |
+|---|---|---|---|---|---|---|---|
+| e169af1b, 1 Gbit/s | 1 | 57 | 15, 14, 7, 15, 10, 13, 17, 12, 14, 15 | **13.2** | **2.69** | 65% | 0 |
+| c352daf4 | 1 | 98 | 34, 48, 42, 32, 25, 32 | 35.5 | | 28% | 1 |
+| e169af1b | 2 | 69 | 15, 16, 18, 25, 9, 17, 15, 11, 16, 20 | **16.2** | **1.71** | 54% | 1 |
+| e169af1b, `nat` at 200 Mbit/s | 1 | 111 | 29, 25, 25, 23, 23, 20, 24, 24 | 24.1 | Not run here | 36% | 2 |
+| c352daf4, 1 Gbit/s | 2 | 89 | 24, 29, 35, 28, 25, 25 | 27.8 | | 36% | 3 |
+| 2b71f166, with one peer killed | 3 | 149 | 25, 8, 20, 16, 18, 13, 18, 22, 25, 14, 20, 16 | 18.0 | | 53% | 3 |
+
+**The two pairs' means give 2.15 times, against the target of 2.3.** Two runs of one source differ by a quarter, so the gain over the 15.0 s above, on other machines, is not shown.
+
+| The second run of e169af1b, steps 5 to 14 | s a step | Step / limit | How it was counted |
+|---|---|---|---|
+| **Measured** | **16.2** | | 8,080 tokens/s |
+| **Limit: the hosts' cores** | **8.8** | **1.85** | Each shard's first finished attempt, over 128 cores. The first run had 8.6 s and 1.54 |
+| Limit: a peer's interface | 7.9 | 2.1 | 980 MB received |
+
+| Seconds since the median peer began the step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| A host has the weights | 2.5 | 6.9 | 10.4 | 3.5 |
+| A host's last attempt ends | 16.7 | 23.9 | 29.1 | 5.2 |
+| A peer has its pool's sum | 17.2 | 25.1 | 29.4 | 4.3 |
+| A peer has the whole gradient | 31.4 | 32.2 | 32.5 | 0.3 |
+| A peer has committed | 34.9 | 37.5 | 47.5 | 10.1 |
+
+| The hosts' core time until 90% have finished a step | First run | Second run |
+|---|---|---|
+| Computing: finished attempts; cancelled ones | 69.1%; 2.3% | 62.8%; 1.5% |
+| Other work of burstmesh; the kernel and the tunnel | 5.2%; 1.9% | 4.7%; 1.6% |
+| Taken by the hypervisor | 1.5% | 3.1% |
+| Idle: the lab has no shards | 6.4% | 10.8% |
+| Idle: for weights | 5.8% | 4.7% |
+| Idle: for other labs' pools | 1.2% | 5.3% |
+| Idle: anything else | 6.5% | 5.5% |
+
+What stands in the way:
+
+1. **The last lab is now late with its attempts, not with its sum.** In nine of the second run's ten steps, its sum followed its last attempt within 2 s. But that attempt ended a median of 10 s after the
+   median pool's sum. Such a lab had a slow host, or 11 to 14 shards on 8 cores, or began late. Only moving shards within a step removes that.
+2. **Two or three labs have no shards in most steps,** because of their peers. One 4-core peer took 37 to 40 CPU-seconds a step almost without shards. Once behind, it computes no direction early,
+   and its pass takes 15 to 20 CPU-seconds instead of 3. It needs directions from other peers.
+3. `CpuMeter` predates the early directions. It counts their CPU time as a cost of bytes (10 to 34 ns each), and reads 2 to 5 cores on peers of 8, since the remaining pass no longer fills them.
+
+At 200 Mbit/s, the step was 1.12 times the link's limit of 21.6 s, for 539 MB; unpaced BBR had 1.31 on other machines. From step 9 on, four or five labs had no shards,
+[as intended](sum-coding.md), and steps took 22.9 s instead of 25.4. The links' limit alone then exceeds the hosts' by 2.5 times.
+
+The killed peer had caught up 17 s after its restart. Its lab's return was **not measured**: the host's `--idle-timeout` was shorter than the restart delay, so the host had ended.
+In step 1 of all four new runs, the leader's gate repeated healthy shards. In the last run, one pool's host never got the weights for that, which cost 66 s.
