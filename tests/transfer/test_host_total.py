@@ -1,5 +1,6 @@
 """A segment of totals, shared by real processes."""
 
+import collections
 import gc
 import itertools
 import os
@@ -170,6 +171,27 @@ def test_a_later_claim_voids_only_its_own_table():
             add_sum(earlier, create_addend(2, 0))
     assert later.read_sum(0) is None and read_checked_shards(second, 0) == [1]
     assert later.has_other_total() and not second.has_other_total()
+
+
+@pytest.mark.parametrize("claim_count", [1, 255, 256, 512])
+def test_a_writer_that_resumes_after_later_claims_is_not_taken_for_corruption(claim_count):
+    """The tag of an entry repeats after 256 claims, and two corrupt sums quarantine a host."""
+    host, totals = Host(), collections.deque(maxlen=1)
+    paused = host.open_total((1, 0))
+    write_parts = paused._file.write_parts
+
+    def write_after_claims(offset, parts):
+        totals.extend(host.open_total((2 + index, 0)) for index in range(claim_count))
+        write_parts(offset, parts)
+
+    paused._file.write_parts = write_after_claims
+    assert add_sum(paused, create_addend(0, 0))
+    if claim_count % 256:
+        assert add_sum(totals[-1], create_addend(1, 0))
+        assert read_checked_shards(totals[-1], 0) == [1]
+    else:
+        with pytest.raises(LostClaimError):
+            totals[-1].read_sum(0)
 
 
 def test_any_changed_byte_of_a_sum_is_detected():

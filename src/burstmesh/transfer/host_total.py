@@ -62,7 +62,7 @@ class CorruptTotalError(Exception):
 
 
 class LostClaimError(Exception):
-    """A later total has taken the table."""
+    """Another total has taken the table, or has published a sum in it."""
 
 
 class _Geometry(NamedTuple):
@@ -239,9 +239,10 @@ class HostTotal:
         crc, claim_number, index, shard_bytes, term_bytes, value_bytes, is_unverified = (
             _HEADER.unpack_from(data) if header_bytes <= len(data) else (0,) * 7
         )
-        expected = (zlib.crc32(data[4:header_bytes]), self._claim_number, gradient_index)
-        if (crc, claim_number, index) != expected:
+        if (crc, index) != (zlib.crc32(data[4:header_bytes]), gradient_index):
             raise CorruptTotalError(gradient_index)
+        if claim_number != self._claim_number:  # Its writer was paused until the tag repeated.
+            raise LostClaimError
         shards = ShardSet.from_bytes(bytes(data[_HEADER.size :][:shard_bytes]))
         terms = bytes(data[_HEADER.size + shard_bytes :][:term_bytes])
         partial = Partial(self._step_id, gradient_index, shards, data[header_bytes:][:value_bytes])

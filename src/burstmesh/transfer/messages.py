@@ -375,7 +375,7 @@ class SumMismatch(Message, frozen=True):
 
 
 TotalFailureCause: TypeAlias = Literal["segment", "claim", "checksum", "weights"]
-"""The process cannot open the segment, a later total has the table, a sum is corrupt, or the sender
+"""The process cannot open the segment, another total uses the table, a sum is corrupt, or the sender
 does not map the weights that it must verify."""
 
 
