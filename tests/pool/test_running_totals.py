@@ -202,22 +202,33 @@ def test_a_total_that_opens_with_partly_delivered_retries_sends_all_chunks_of_la
     (total,) = groups.list_totals()
     assert list_partly_delivered(total.list_tasks()) == total.list_tasks()
     simulated.finish_step()
-    assert len(total.shards) > 2
+    assert len(total.shards) == 6
 
 
-def test_totals_leave_without_that_of_a_late_task():
-    simulated = create_pool(3)
-    simulated.start_step()
-    task = wait_for_partly_added_task(simulated, is_open=False)
+@pytest.mark.parametrize("kills_all_workers", [False, True])
+def test_totals_leave_without_that_of_a_late_task(kills_all_workers):
+    """The finished shards that wait for the late task outlast every worker of their host."""
+    simulated = create_pool(3, profile={"cache_count": 1})
+    _, _, gradient_bytes = simulated.measure_step()
+    task = None
 
     def kill_attempt():
         if task.role and task.role.worker.name in simulated.launcher.workers:
             simulated.get_worker(task.role.worker).stop("killed")
         return all(other.total is task.total for other in simulated.tasks)
 
-    simulated.wait_until(kill_attempt, 4 * SHARD_S)
-    simulated.finish_step()
-    assert simulated.counters["group_divided"] and not simulated.counters["total_lost"]
+    def delay_task():
+        nonlocal task
+        task = wait_for_partly_added_task(simulated, is_open=False)
+        simulated.wait_until(kill_attempt, 2 * SHARD_S)
+        assert {other.indices for other in simulated.tasks if other.needed} == {task.indices}
+        assert len(task.total.shards) == 3 * CORE_COUNT
+        for process in list_host_processes(simulated, task.total) if kills_all_workers else ():
+            if not process.cached_stripe:
+                process.stop("killed")
+
+    assert simulated.measure_step(delay_task)[2] < 2 * gradient_bytes
+    assert (simulated.counters["group_divided"], simulated.counters["total_lost"]) == (1, 0)
     other_attempts = [a for a in task.assignment.attempts if a.task.indices != task.indices]
     assert len(other_attempts) == 3 * ROUND_SHARDS - 1
 
