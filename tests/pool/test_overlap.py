@@ -59,12 +59,16 @@ def test_both_steps_together_have_fewer_shards_than_the_pool_has_cores():
 
 
 @pytest.mark.parametrize("worker_count", [CORE_COUNT, CORE_COUNT + 2])
-def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(worker_count):
+def test_a_retry_of_the_older_step_takes_the_cores_of_the_newer(monkeypatch, worker_count):
     simulated = create_pool(3, "local", workers=worker_count, plan={"max_threads": CORE_COUNT})
     older, newer = start_two_steps(simulated)
     simulated.launcher.refuses_launches = True
+    monkeypatch.setattr(CheckpointStore, "_select_keys", lambda *_: [])  # It repeats the shard.
     simulated.get_worker(next(iter(simulated.pool.steps[0].scheduler.running))).stop("killed")
-    assert simulated.finish_step(step=older) < 1.25 * SHARD_S
+    simulated.advance_time(0.15 * SHARD_S)
+    counts = [[a.thread_count for a in s.scheduler.running.values()] for s in simulated.pool.steps]
+    assert counts == [[CORE_COUNT], [0]]
+    assert simulated.finish_step(step=older) < 1.1 * SHARD_S
     simulated.finish_step(step=newer)
     assert simulated.counters["preemption"] == (worker_count == CORE_COUNT)
 
