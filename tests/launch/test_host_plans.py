@@ -16,6 +16,7 @@ from burstmesh.launch.host_plan import create_host_plan
 from burstmesh.launch.pilot import POLL_INTERVAL_S
 from burstmesh.model.engines import create_engine
 from burstmesh.testbed.worker_events import count_faults
+from burstmesh.transfer.messages import TotalSegmentSpec
 from burstmesh.worker.planner import MIB, get_smallest_cap, plan_memory
 from tests.support.custom_models import requires_cgroups
 from tests.support.meshes import wait_until
@@ -107,3 +108,18 @@ def test_a_pilot_runs_the_fastest_option_that_fits(tmp_path):
     assert plan.choose_roles(4, overlapped.get_needed_bytes(4)) == 2 * serial.roles
     assert plan.choose_roles(4, overlapped.get_needed_bytes(4) - 1) == serial.roles
     assert plan.choose_roles(4, serial.get_needed_bytes(4) - 1) == ()
+
+
+def test_a_host_gets_a_cache_if_the_reserves_leave_its_totals_too_little(tmp_path):
+    """A total that overflows costs the peer a gradient for each round of attempts."""
+    run = load_run_config(write_run(tmp_path, model=MODEL))
+    engine, cache_counts = create_engine(run), set()
+    smallest_mib = find_smallest_cap(run, lambda _, plan: plan.keeps_weights)
+    for cap_mib in range(smallest_mib, 2 * smallest_mib, 4):
+        plan = plan_memory(run, engine, cap_mib * MIB)
+        options = create_host_plan(run, 1, engine.layout, plan).options
+        cache_counts.add(len(options))
+        aggregator_plan = plan.convert_for_aggregator().add_totals(engine.layout.size)
+        segment = TotalSegmentSpec.from_plan("", aggregator_plan)
+        assert options or segment.shared_bytes >= 3 * engine.layout.size
+    assert cache_counts == {0, 1}

@@ -13,8 +13,8 @@ from burstmesh.worker.roles import AGGREGATOR_ROLE, format_cache_role
 PILOT_BYTES = 100 << 20
 _LOOKAHEAD_STEPS = 4
 """A process starts this many steps before an amendment needs it."""
-_TOTAL_BYTES_PER_VALUE = 3.5
-"""The budget for a host's total of a clipped gradient, with its addends and the stripes."""
+_TOTAL_BYTES_PER_VALUE = 3
+"""The room that a host's total of a clipped gradient needs in its segment."""
 
 
 class HostOption(msgspec.Struct, frozen=True):
@@ -50,8 +50,9 @@ def create_host_plan(run: RunConfig, step: int, layout: Layout, plan: MemoryPlan
     process_bytes, version_count = _sum_budgets(plan), count_versions(run, step)
     cache_count, mapped_bytes = count_caches(plan, sizes), plan.weight_bytes
     if plan.keeps_weights:
-        sum_capacity = plan.convert_for_aggregator().get_sum_capacity(True)
-        is_useful = sum_capacity < _TOTAL_BYTES_PER_VALUE * layout.size
+        own = plan.convert_for_aggregator().add_totals(layout.size)
+        capacity_bytes = own.get_total_capacity() or own.get_sum_capacity(True)
+        is_useful = capacity_bytes < _TOTAL_BYTES_PER_VALUE * layout.size
         cache_count = int(is_useful and plan_cache(plan, sizes, Stripe(0, 1)) is not None)
     else:
         mapped_bytes = get_largest_stage_bytes(layout, run.precision)

@@ -323,7 +323,7 @@ def _count_groups(
     total_rounds = min(time.round_count, MAX_TASKS_PER_CORE)
     total_shards = time.host_shard_count * total_rounds / time.round_count
     convert_plan = plan_reducer if setup.cache_count else MemoryPlan.convert_for_aggregator
-    capacity_bytes = convert_plan(memory_plan).add_totals(layout.size).total_bytes
+    capacity_bytes = convert_plan(memory_plan).add_totals(layout.size).get_total_capacity()
     fits = estimate_sum_bytes(run, layout, total_shards) <= FIRST_SUM_SHARE * capacity_bytes
     worker_plan = setup.adapt_plan(run, layout, memory_plan)
     has_totals = setup.aggregator_count and fits and worker_plan.max_shards_without_recomputation

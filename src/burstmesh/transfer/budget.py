@@ -75,6 +75,10 @@ class MemoryPlan(msgspec.Struct, frozen=True, kw_only=True):
         is_lent = has_all_weights and self.keeps_weights and not self.max_shards
         return self.sum_bytes + is_lent * idle_bytes
 
+    def get_total_capacity(self) -> int:
+        """Return the part of `total_bytes` that the tables' reserves leave."""
+        return max(0, self.total_bytes - TOTAL_TABLE_COUNT * self.node_bytes)
+
     def get_budgets(self) -> dict[str, int]:
         fields = msgspec.structs.asdict(self)
         return {name: value for name, value in fields.items() if name.endswith("_bytes")}

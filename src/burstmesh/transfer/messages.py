@@ -19,7 +19,7 @@ from burstmesh.model.function_sample import FunctionSample
 from burstmesh.net.frames import Index, WireProtocol
 from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ChunkSet, ShardSet
-from burstmesh.transfer.budget import TOTAL_TABLE_COUNT, MemoryPlan
+from burstmesh.transfer.budget import MemoryPlan
 
 Quantity: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 Name: TypeAlias = Annotated[str, msgspec.Meta(max_length=256)]
@@ -147,8 +147,7 @@ class TotalSegmentSpec(Record, frozen=True):
 
     @classmethod
     def from_plan(cls, location: str, plan: MemoryPlan) -> "TotalSegmentSpec":
-        shared_bytes = plan.total_bytes - TOTAL_TABLE_COUNT * plan.node_bytes
-        return cls(location, shared_bytes, plan.node_bytes // 2)
+        return cls(location, plan.get_total_capacity(), plan.node_bytes // 2)
 
 
 class TotalSpec(Record, frozen=True):
@@ -375,8 +374,8 @@ class SumMismatch(Message, frozen=True):
 
 
 TotalFailureCause: TypeAlias = Literal["segment", "claim", "checksum", "weights"]
-"""The process cannot open the segment, another total uses the table, a sum is corrupt, or the sender
-does not map the weights that it must verify."""
+"""The process cannot open the segment, another total uses the table, a sum is corrupt, or the
+sender does not map the weights that it must verify."""
 
 
 class TotalFailure(Message, frozen=True):
