@@ -78,5 +78,8 @@ The lost shards show the gain. The last two runs skipped the comparison with the
 
 - **A sender was ranked first by the weights that it maps.** Under `RLIMIT_AS` workers have their own copies, so a paused aggregator kept the role, and the step stalled for 12 s. Only the test with real processes showed it.
 - **Small models got no segment,** since the tables' reserves came from budgets that they lack. Every test passed; a run with faults showed 2,510 groups in 15 steps.
+- **The weight cache was still chosen by the aggregator's whole budget.** For an 11M model at 227 MiB the reserves left the segment 1.6 of 3.9 bytes a value. With 48 shards on one host,
+  a step had 8 to 13 groups and sent the peer 107 to 296 MB, against 2 groups and 33 to 50 MB before. The choice now uses the segment's capacity, which restores both figures.
+- **An entry's tag repeats after 256 claims.** A writer that was paused for so long could publish into an empty entry. Its header gave it away, but as corruption, which counts towards a quarantine. It now costs only that total.
 - **I expected to delete the reducer's growing inputs.** The peer's root still lists an open total as an input, or it would complete chunks without it.
 - **Staging, open nodes and detached tasks were under 300 lines,** not 500. The segment and its two roles take 580, and `pool/` has grown by about 130 for the senders, inlets and segments.

@@ -398,3 +398,19 @@ A model that had not written [these changes](peer-cpu-plans.md), or those of the
 | test_negated_gradients.py | The second host starts after the quarantine; both cases skip on unequal cores | Stricter, since no step may commit before. Looser on unequal cores, where the negated case used to run |
 | `test_held_out_split_follows_documents` | 419 unique documents instead of 424 | As strict. `test_equal_documents_have_one_split_in_every_job_and_command` covers copies |
 | net/test_congestion.py | New. BBR now needs loss as well as a long path | All four combinations are asserted, but only on a direct link. Its first form had relayed links too |
+
+## Tests that changed with durable totals and quotas
+
+A model that had written neither [durable totals](durable-totals.md) nor [quotas](quotas.md) compared them with commit c352daf4.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_totals_leave_without_that_of_a_late_task` | A late task holds back its host's total, instead of being detached | A smaller promise, and the manual states it. The test now allows one division, half the delay and under two gradients, and kills the workers of the waiting total |
+| `test_a_total_that_opens_with_partly_delivered_retries...` | More than 2 shards in the total, instead of 6 | Looser without need. It expects 6 again |
+| `test_a_failed_aggregator_costs_no_shard` | No lost total and no retry, instead of one lost total | Stricter. `test_a_failed_host_costs_only_its_own_shards` keeps the old bound |
+| `test_attempts_whose_sums_exceed_their_memory...` | The sizes are asserted, instead of a blocked attempt | As strict: an attempt that adds its own sums has no cause to block |
+| simulator/test_planted_host_bugs.py | The bugs are planted in `HostTotal` | Stricter: two further bugs, and the simulator's case also runs without its bug |
+| `test_no_total_is_lost_with_its_aggregator` | New | It repeats each signal until it has hit a sender, and counts the losses of all tries |
+| `test_a_retry_of_the_older_step_takes_the_cores_of_the_newer` | The kill moved from 60% of an attempt to 95% | Vacuous, since that retry needs no further core. Its checkpoint is now gone, the threads are asserted, and the limit is 1.1 shards instead of 1.25 |
+| `test_hosts_get_attempts_according_to_their_cores_and_their_speed` | It counts a step's attempts, instead of those at its start | As strict, with the same counts and limit |
+| test_cores.py, the tables of thread counts | `divide_cores` replaces both functions | As strict: exact counts. A retry no longer gets threads for a lag under 0.15 shards, by design |
