@@ -6,9 +6,10 @@ from burstmesh.testbed.simulator.engine import read_shards
 from burstmesh.training.codec import CHECKSUM_MODULUS
 from burstmesh.training.fixed_point import GradientRangeError
 from burstmesh.training.norm_summary import RepeatedTerm
+from burstmesh.training.partial import StepId
 from burstmesh.training.shards import ShardSet
 from tests.support.faulty_hosts import PilotPool, flip_low_bit, scale_values
-from tests.support.pool_simulation import SHARD_S
+from tests.support.pool_simulation import SHARD_S, SimulatedPool
 
 
 def repeat_shards(simulated, shards, step_id=None):
@@ -54,6 +55,35 @@ def test_a_repetition_moves_from_a_failed_worker(fault):
     started_at = simulated.world.time
     assert repeat_shards(simulated, simulated.shards)[-1].checksum == simulated.sums[-1].checksum
     assert simulated.world.time - started_at < 3 * SHARD_S and simulated.counters["audit"] == 2
+
+
+@pytest.mark.parametrize("is_required", [True, False])
+@pytest.mark.parametrize(
+    ("cache_count", "version_count"), [(0, 1), (0, 2), (1, 2), (3, 1), (None, 1)]
+)
+def test_a_pool_without_recent_assignments_fetches_the_weights_for_a_repetition(
+    cache_count, version_count, is_required
+):
+    """With a `cache_count` of None, each worker has its own host."""
+    hosts = {"workers_per_machine": 3, "has_host_aggregators": True, "cache_count": cache_count}
+    profile = {} if cache_count is None else hosts | {"version_counts": (version_count,)}
+    cap_bytes = 768 << 20 if cache_count == 3 else 2 * 10**9
+    simulated = SimulatedPool(1, workers=6, cap_bytes=cap_bytes, profile=profile)
+    process_count, pool = len(simulated.launcher.workers), simulated.pool
+    simulated.wait_until(lambda: len(pool.manager.ready) == process_count)
+    simulated.run_step()
+    for step_id in (StepId(2, b"unassigned"), simulated.step_id):
+        pool.close_step(pool.step.step_id)
+        for chunk_index, buffer in simulated.steps[-1].weights.items():
+            pool.publish_weights(step_id, chunk_index, buffer)
+        simulated.advance_time(SHARD_S)
+    assert pool.step.generation > pool.reconciler.preload_generation
+    assert not any(worker.report.held_weights for worker in pool.manager.ready)
+    shards = simulated.shards
+    pool.repeat_shards(simulated.step_id, shards, read_shards(1, shards), is_required)
+    simulated.wait_until(lambda: simulated.repetitions, 2 * SHARD_S)
+    checksums = {total.gradient_index: total.checksum for total in simulated.sums}
+    assert dict(enumerate(term.checksum for term in simulated.repetitions[shards])) == checksums
 
 
 def test_a_repetition_that_is_not_finite_has_no_terms():

@@ -251,8 +251,11 @@ class PoolStep:
         return dict([*weights, *sums])
 
     def build_roles(self, is_preloading: bool) -> dict[Worker, StepRoles]:
-        """With `is_preloading`, the members fetch the weights even without an assignment."""
-        loads_weights = is_preloading or bool(self.shard_count)
+        """With `is_preloading`, the members fetch the weights even without any work.
+
+        An attempt reads them from its host's owner or from relays, which have no attempt.
+        """
+        loads_weights = is_preloading or bool(self.shard_count) or self.has_work
         return self._roles.build_roles(self._members, self.groups.list_sources(), loads_weights)
 
     def _defers_samples(self) -> bool:
