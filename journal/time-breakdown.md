@@ -184,4 +184,4 @@ At 200 Mbit/s, the step was 1.12 times the link's limit of 21.6 s, for 539 MB; u
 [as intended](sum-coding.md), and steps took 22.9 s instead of 25.4. The links' limit alone then exceeds the hosts' by 2.5 times.
 
 The killed peer had caught up 17 s after its restart. Its lab's return was **not measured**: the host's `--idle-timeout` was shorter than the restart delay, so the host had ended.
-In step 1 of all four new runs, the leader's gate repeated healthy shards. In the last run, one pool's host never got the weights for that, which cost 66 s.
+The gate repeats two shards of step 1 by design. In the last run, it asked a pool without recent shards, whose caches fetched no weights, which cost 66 s. Commit f55c427b fixes that.
