@@ -163,8 +163,17 @@ varied from 12.7 to 14.8 s with the machine's load, so differences of 15% are no
 **Wrong guess: that the number of hand-offs sets the rate.** The first two changes removed a third of them and over a tenth of the CPU time, and gained no rate. The limit was the bulk thread,
 which moved one frame of a stream for each wait. The three changes of that row were not timed apart, nor with the first two rows undone.
 
-**The alternating series is missing.** Other work filled the cores after its first run, at a load of 130. The new code then received 58 MB/s with 55% stolen, and 94 and 85 without stolen time,
-where the old code had 104 and 107 on free cores. So **115 MB/s is not shown, and neither is the absence of a loss without stolen time.** A step took 25.1 and 26.6 CPU-seconds there, against 29.8 and 29.3.
+Then 4d5bafcc and 2b71f166 ran alternately, with two measured steps and equal checksums. The machine's load was 20 to 55, and other tests shared the cores in the last pair.
+
+| | 4d5bafcc | After | Target |
+|---|---|---|---|
+| MB/s during a pass | 110, 104, 82 | 108, 110, 108 | 115: **missed** |
+| The same with 55% stolen | 54, 69, 42 | 70, 75, 68 | 70: met in two runs |
+| Step with 55% stolen, s | 20.9, 16.7, 27.4 | 15.8, 15.2, 17.4 | |
+| CPU s a step, without stolen time | 24.7, 26.1, 27.6 | 27.3, 25.7, 29.2 | 25 with received directions, which now take 14 |
+| Gradient to record, s | 2.1, 2.3, 9.0 | 2.0, 1.8, 2.4 | 7 |
+
+So the gain is under stolen time. **Without it, neither the rate nor the CPU time has improved.**
 
 | CPU s for 341M values, the best of five; before / after | Bits a value | Encoding | Decoding |
 |---|---|---|---|
@@ -183,7 +192,7 @@ The two sides ran minutes apart. The first decoder took twice as long, until its
 
 ## What remains
 
-1. **Repeat the series on free cores,** and then on separate machines.
+1. On separate machines, the peers that fall behind need [directions from others](time-breakdown.md#after-quotas-durable-totals-and-the-batched-data-path).
 2. The pool's control code was not changed, and the stand-in for 200 workers still holds the GIL for a fifth of the time.
 3. A merge on the peer, a chunk's norm and `AssignmentTerms.add_total` still release the GIL for each chunk.
 4. Each status request solves a plan on the event thread: 6% of its time at one request a second.

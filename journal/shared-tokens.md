@@ -40,6 +40,7 @@ Five labs, of which two or all have the corpus. The real runs are `benchmarks.me
 | Method | Five copies | Two copies | Ratio |
 |---|---|---|---|
 | Real, alternating, tokens/s | 21,720; 25,017; 27,216; 25,568 | 23,872; 23,544; 26,653; 24,005 | 0.985 of the means |
+| Real, both at once on 32 idle cores, twelve pairs; mean tokens/s | 27,464 | 27,161 | 0.944, 0.974, 0.981, 0.981, 0.986, 0.993, 0.995, 0.995, 0.995, 1.000, 1.003, 1.021 |
 | Real, both at once, tokens/s | 13,816; 13,997; 14,238 | 14,249; 12,766; 15,214 | 1.03, 0.91, 1.07. Equal meshes: 1.02 |
 | The real mesh code with modelled pools and the recipe's times, three seeds, seconds a step | 23.77; 24.15; 23.88 | 23.78; 24.17; 23.86 | 0.999 to 1.001 |
 | The same with `gradient_delay = 1` | 18.63; 17.98; 17.75 | 18.62; 18.02; 17.76 | 0.998 to 1.001 |
